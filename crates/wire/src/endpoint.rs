@@ -48,16 +48,22 @@ pub fn runtime() -> &'static Runtime {
 /// The authenticated other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Peer {
+    /// What the peer's credentials let it do.
     pub role: Role,
+    /// The remote address of the connection.
     pub address: SocketAddr,
-    /// Of the credentials that it opened the connection with.
+    /// The expiry of the credentials that the peer opened the connection with.
     pub expiry: Expiry,
+    /// Identifies those credentials, for revocation.
     pub id: CredentialsId,
+    /// The volumes that the peer may read and write.
     pub scope: Scope,
 }
 
+/// This process's identity and socket options, which apply to every connection that it opens or accepts.
 #[derive(Clone, Debug)]
 pub struct Endpoint {
+    /// The certificate that this process presents, and the authority that it trusts.
     pub credentials: Credentials,
     /// Where outgoing connections come from. The kernel chooses if this is absent or unspecified.
     pub source_ip: Option<IpAddr>,
@@ -66,12 +72,13 @@ pub struct Endpoint {
     pub extra_ips: Vec<IpAddr>,
     /// Keeps TLS on lanes after their handshake. It is enough for either end to ask.
     pub encrypt_bulk: bool,
-    /// For the bytes that this end sends. Without it, the machine's own applies, unless that is BBR.
+    /// The algorithm for the bytes that this end sends. `None` uses the machine's default, unless that is BBR.
     pub congestion_control: Option<CongestionControl>,
 }
 
 impl Endpoint {
-    /// Also lifts the process's soft limit on open files: the usual 1,024 is too few sockets.
+    /// An endpoint with default options. Also raises the process's soft limit on open files, because 1,024 is too few
+    /// sockets.
     pub fn new(credentials: Credentials) -> Self {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -84,14 +91,17 @@ impl Endpoint {
         }
     }
 
+    /// Sets [`Self::source_ip`].
     pub fn with_source_ip(self, source_ip: Option<IpAddr>) -> Self {
         Self { source_ip, ..self }
     }
 
+    /// Sets [`Self::extra_ips`].
     pub fn with_extra_ips(self, extra_ips: Vec<IpAddr>) -> Self {
         Self { extra_ips, ..self }
     }
 
+    /// Sets [`Self::encrypt_bulk`].
     pub fn with_encrypt_bulk(self, encrypt_bulk: bool) -> Self {
         Self { encrypt_bulk, ..self }
     }
@@ -101,6 +111,7 @@ impl Endpoint {
         self.connect(address).await.is_ok()
     }
 
+    /// Sets [`Self::congestion_control`].
     pub fn with_congestion_control(self, congestion_control: Option<CongestionControl>) -> Self {
         Self { congestion_control, ..self }
     }
@@ -109,7 +120,8 @@ impl Endpoint {
     pub(crate) fn tune(&self, socket: SockRef<'_>) -> io::Result<()> {
         socket.set_tcp_nodelay(true)?;
         congestion_control::apply(&socket, self.congestion_control.as_ref())?;
-        // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
+        // TCP backs off to 1.7 s and then 3.3 s. Without a cap, a partition too short to cause an eviction would stall
+        // I/O for longer than one that does.
         try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
         // Nothing follows a request's last segment, so only a timer can find that it was lost.
         try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_WAIT_US);

@@ -3,31 +3,68 @@
 use std::io;
 use std::net::SocketAddr;
 
+/// A failure of the transport. Each variant says whether the request may have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The two ends can never talk: another cluster, protocol version or service, or bad credentials.
     #[error("cannot talk to {address}: {reason}")]
-    Rejected { address: SocketAddr, reason: String },
-    /// The request was handled, by a build whose messages differ though its protocol version is ours.
+    Rejected {
+        /// The peer's address.
+        address: SocketAddr,
+        /// The cause, in words for the operator.
+        reason: String,
+    },
+    /// The request was handled, but the answer cannot be decoded: the peer's build has other messages under the same
+    /// protocol version.
     #[error("cannot read the answer from {address} ({reason}); install the same build on both")]
-    Unreadable { address: SocketAddr, reason: String },
+    Unreadable {
+        /// The peer's address.
+        address: SocketAddr,
+        /// The cause, in words for the operator.
+        reason: String,
+    },
     /// The request was not delivered.
     #[error("cannot reach {address}: {reason}")]
-    Unreachable { address: SocketAddr, reason: String },
-    /// The request may have taken effect.
+    Unreachable {
+        /// The peer's address.
+        address: SocketAddr,
+        /// The cause, in words for the operator.
+        reason: String,
+    },
+    /// The connection broke. The request may have taken effect.
     #[error("lost the connection to {address}: {reason}")]
-    Lost { address: SocketAddr, reason: String },
-    /// The request may have taken effect.
+    Lost {
+        /// The peer's address.
+        address: SocketAddr,
+        /// The cause, in words for the operator.
+        reason: String,
+    },
+    /// No answer came in time. The request may have taken effect.
     #[error("{address} did not answer in time")]
-    Timeout { address: SocketAddr },
-    /// The request was not handled.
+    Timeout {
+        /// The peer's address.
+        address: SocketAddr,
+    },
+    /// The server has too many calls in progress on this connection. The request was not handled.
     #[error("{address} has too many requests in progress")]
-    Busy { address: SocketAddr },
+    Busy {
+        /// The peer's address.
+        address: SocketAddr,
+    },
+    /// A request was too large to send, or was handled and its response was too large.
     #[error("a message of {bytes} bytes is over the limit of {limit}")]
-    TooLarge { bytes: usize, limit: usize },
-    /// An earlier attempt may have taken effect.
+    TooLarge {
+        /// The encoded size.
+        bytes: usize,
+        /// The largest size allowed.
+        limit: usize,
+    },
+    /// No server answered as the leader. An earlier attempt may have taken effect.
     #[error("none of {addresses:?} is the leader; check that they run and can reach their store")]
-    NoLeader { addresses: Vec<SocketAddr> },
+    NoLeader {
+        /// The servers that are known.
+        addresses: Vec<SocketAddr>,
+    },
 }
 
 impl Error {

@@ -10,12 +10,12 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 const F_SETSIG: c_int = 10;
 const F_GETSIG: c_int = 11;
 /// The C library keeps this signal for itself, so no program asks for it.
-const MARK: c_int = 33;
+const MARKER_SIGNAL: c_int = 33;
 
 /// Marks a socket, or any other descriptor, for [`close_inherited_sockets`].
 pub fn close_at_fork(socket: BorrowedFd<'_>) {
     // SAFETY: the descriptor is open, and the argument is a number.
-    unsafe { libc::fcntl(socket.as_raw_fd(), F_SETSIG, MARK) };
+    unsafe { libc::fcntl(socket.as_raw_fd(), F_SETSIG, MARKER_SIGNAL) };
 }
 
 /// Closes the child's copies. The parent's connections do not notice.
@@ -28,7 +28,7 @@ pub unsafe fn close_inherited_sockets() {
     for descriptor in entries.filter_map(|entry| entry.file_name().to_str()?.parse::<RawFd>().ok()) {
         // SAFETY: asking is harmless for any descriptor, and the caller has given up those that are marked.
         unsafe {
-            if libc::fcntl(descriptor, F_GETSIG) == MARK {
+            if libc::fcntl(descriptor, F_GETSIG) == MARKER_SIGNAL {
                 libc::close(descriptor);
             }
         }

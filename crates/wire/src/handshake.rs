@@ -3,9 +3,9 @@
 //! 1. In the clear, each side names its protocol version, its cluster and its messages. No trust rests on this: it
 //!    is there so that a mistake gets a better explanation than a failed signature.
 //! 2. Mutual TLS. The listener must hold the cluster's server credentials.
-//! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Verdict`].
+//! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Acceptance`].
 //!
-//! The dialer is silent from its purpose until the verdict, and the listener from the verdict until the
+//! The dialer is silent from its purpose until the acceptance, and the listener from the acceptance until the
 //! first request. So no byte is in flight when a lane drops to plain TCP.
 
 use std::io;
@@ -24,26 +24,36 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::error::malformed;
 use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
-/// Raised by any change to the framing, or to what a message means. Nodes talk only if theirs are equal.
+/// Raised by any change to the framing, or to what a message means. Two nodes connect only if their versions are equal.
 pub const PROTOCOL_VERSION: u16 = 5;
-/// Changes by itself with the declaration of any message: see `build.rs`. These must be equal too.
+/// A fingerprint of the declarations of all messages, computed by `build.rs`. Two nodes connect only if their
+/// fingerprints are equal.
 pub const MESSAGES: &str = env!("CATENA_MESSAGES");
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
+/// What the dialer wants the connection for.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    Control { service: String },
-    Lane { encrypt: bool },
+    /// A control connection.
+    Control {
+        /// The [`Service::NAME`](crate::Service::NAME) that the dialer expects.
+        service: String,
+    },
+    /// A lane for bulk data.
+    Lane {
+        /// The dialer wants TLS to stay on after the handshake.
+        encrypt: bool,
+    },
 }
 
 /// Whether the connection stays encrypted and the listener's extra addresses, or why the connection is refused.
-type Verdict = Result<(bool, Vec<IpAddr>), String>;
-/// This many IPv6 addresses fit in a verdict.
+type Acceptance = Result<(bool, Vec<IpAddr>), String>;
+/// This many IPv6 addresses fit in an [`Acceptance`].
 pub(crate) const MAX_EXTRA_IPS: usize = 7;
 
 pub(crate) struct Established {
@@ -54,9 +64,9 @@ pub(crate) struct Established {
     pub extra_ips: Vec<IpAddr>,
 }
 
-/// What a listener has to offer.
+/// The kinds of connection that a listener accepts.
 #[derive(Clone, Copy)]
-pub(crate) struct Offer {
+pub(crate) struct Offered {
     pub service: &'static str,
     pub lanes: bool,
 }
@@ -74,13 +84,13 @@ pub(crate) async fn dial(
         let connector = TlsConnector::from(credentials.keys().dialing.clone());
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
         send(&mut stream, &purpose).await?;
-        let (encrypted, extra_ips) = receive::<Verdict>(&mut stream).await?.map_err(malformed)?;
+        let (encrypted, extra_ips) = receive::<Acceptance>(&mut stream).await?.map_err(malformed)?;
         Ok(Established { peer: identify(&stream, address)?, stream, encrypted, extra_ips })
     };
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
         .unwrap_or_else(|_| Err(io::Error::other("it accepts connections but does not answer")));
-    outcome.map_err(|error| explain(&error, address)).inspect_err(complain)
+    outcome.map_err(|error| explain(&error, address)).inspect_err(warn_if_permanent)
 }
 
 fn explain(error: &io::Error, address: SocketAddr) -> Error {
@@ -101,11 +111,12 @@ fn explain(error: &io::Error, address: SocketAddr) -> Error {
     Error::Rejected { address, reason }
 }
 
-/// A running node waits out a rejection as it does an outage, so someone must be told why it waits.
-pub(crate) fn complain(error: &Error) {
+/// Logs an error that retrying cannot cure, at a limited rate. A running node retries after a rejection as it does in
+/// an outage, and would otherwise stall with no explanation.
+pub(crate) fn warn_if_permanent(error: &Error) {
     static LAST: Mutex<Option<Instant>> = Mutex::new(None);
     let mut last = LAST.lock();
-    if error.is_permanent() && last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {
+    if error.is_permanent() && last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
         *last = Some(Instant::now());
         tracing::warn!("{error}");
     }
@@ -120,7 +131,7 @@ fn identify(stream: &Stream, address: SocketAddr) -> io::Result<Peer> {
 pub(crate) async fn accept(
     endpoint: &Endpoint,
     mut socket: TcpStream,
-    offer: Offer,
+    offer: Offered,
 ) -> io::Result<(Established, Purpose)> {
     let address = socket.peer_addr()?;
     let credentials = &endpoint.credentials;
@@ -131,7 +142,7 @@ pub(crate) async fn accept(
     let peer = identify(&stream, address)?;
 
     let purpose = receive(&mut stream).await?;
-    let verdict: Verdict = match &purpose {
+    let acceptance: Acceptance = match &purpose {
         _ if !credentials.accepts(&peer) => {
             Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
         }
@@ -144,8 +155,8 @@ pub(crate) async fn accept(
             offer.service
         )),
     };
-    send(&mut stream, &verdict).await?;
-    let (encrypted, extra_ips) = verdict.map_err(malformed)?;
+    send(&mut stream, &acceptance).await?;
+    let (encrypted, extra_ips) = acceptance.map_err(malformed)?;
     Ok((Established { stream, encrypted, peer, extra_ips }, purpose))
 }
 

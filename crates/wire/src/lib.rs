@@ -9,6 +9,8 @@
 //!
 //! The two never share a socket, so a commit or a heartbeat cannot wait behind a chunk.
 
+#![warn(missing_docs)]
+
 mod congestion_control;
 mod control;
 mod credentials;
@@ -16,6 +18,7 @@ mod endpoint;
 mod error;
 mod fork;
 #[cfg(fuzzing)]
+#[allow(missing_docs, reason = "only the fuzzer uses it")]
 pub mod fuzzing;
 mod handshake;
 mod lane;

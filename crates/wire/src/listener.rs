@@ -1,7 +1,7 @@
 //! A node's one port.
 //!
-//! Until it has proved its credentials, a connection costs one of a fixed number of slots for a limited
-//! time. When the slots run out the oldest is evicted, so idle strangers cannot lock anyone out.
+//! Until it has proved its credentials, a connection is a pending handshake. Those are limited in number and in
+//! time. At the limit the oldest is closed, so idle unauthenticated connections cannot lock anyone out.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -18,16 +18,16 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offer, Purpose};
+use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered, Purpose};
 use crate::lane::LaneServer;
 use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
 
 const BACKLOG: i32 = 4096;
 const MAX_HANDSHAKES: usize = 512;
-/// A handshake may keep its slot this long however many are waiting, so that a crowd makes progress.
+/// A handshake is not closed to make room before this time, so that a burst of connections makes progress.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
 /// How long a control connection may outlast the revocation of its credentials.
-const WELCOME: Duration = Duration::from_secs(1);
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bound port that is not served yet.
 pub struct Listener {
@@ -46,6 +46,7 @@ pub struct Server {
 }
 
 impl Listener {
+    /// Binds `address`, and the same port on the endpoint's extra addresses. Needs server credentials.
     pub fn bind(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
         let role = endpoint.credentials.role();
         if role != Role::Server {
@@ -73,7 +74,7 @@ impl Listener {
         Ok(Self { endpoint: endpoint.clone(), address, sockets, lanes: None })
     }
 
-    /// With the port that the kernel chose, if it was bound to port 0.
+    /// The main address, with the port that the kernel chose if it was bound to port 0.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
@@ -95,6 +96,7 @@ impl Listener {
 }
 
 impl Server {
+    /// The main address at which it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
@@ -121,7 +123,7 @@ async fn run<S: Service, H: Handler<S>>(
     dispatcher: Dispatcher<S, H>,
     lanes: Option<LaneServer>,
 ) {
-    let offer = Offer { service: S::NAME, lanes: lanes.is_some() };
+    let offer = Offered { service: S::NAME, lanes: lanes.is_some() };
     let credentials = endpoint.credentials.clone();
     let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
     let mut connections = JoinSet::new();
@@ -139,7 +141,7 @@ async fn run<S: Service, H: Handler<S>>(
                 }
                 (Ok(Some((established, Purpose::Lane { .. }))), Some(lanes)) => {
                     let peer = established.peer;
-                    if let Err(error) = Lane::new(established).and_then(|lane| lanes.adopt(lane)) {
+                    if let Err(error) = Lane::new(established).and_then(|lane| lanes.add(lane)) {
                         tracing::warn!(peer = %peer.address, %error, "cannot serve a lane");
                     }
                 }
@@ -153,9 +155,12 @@ async fn run<S: Service, H: Handler<S>>(
 async fn while_accepted(credentials: Credentials, peer: Peer, serve: impl Future<Output = ()>) {
     let mut serve = std::pin::pin!(serve);
     while credentials.accepts(&peer) {
-        let look_again =
-            if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left().min(WELCOME) };
-        if timeout(look_again, &mut serve).await.is_ok() {
+        let check_interval = if peer.role == Role::Server {
+            Duration::MAX
+        } else {
+            peer.expiry.left().min(REVOCATION_CHECK_INTERVAL)
+        };
+        if timeout(check_interval, &mut serve).await.is_ok() {
             return;
         }
     }
@@ -182,13 +187,13 @@ async fn next_socket(listeners: &[TcpListener], not_before: Option<Instant>) -> 
 
 struct Handshakes {
     endpoint: Endpoint,
-    offer: Offer,
+    offer: Offered,
     tasks: JoinSet<Option<(Established, Purpose)>>,
     by_age: VecDeque<(Instant, AbortHandle)>,
 }
 
 impl Handshakes {
-    /// If every slot is taken, the moment from which the oldest may be evicted.
+    /// If the limit is reached, the time from which the oldest handshake may be closed.
     fn full_until(&mut self) -> Option<Instant> {
         self.by_age.retain(|(_, task)| !task.is_finished());
         let (began, _) = self.by_age.front().filter(|_| self.by_age.len() >= MAX_HANDSHAKES)?;

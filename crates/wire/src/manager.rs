@@ -1,7 +1,7 @@
 //! What the manager is asked, and what it answers.
 //!
-//! Only the leader answers, check-ins apart. A standby says [`Response::NotLeader`], and the caller tries the next address.
-//! Every request may be repeated safely.
+//! Only the leader answers, except for check-ins. A standby says [`Response::NotLeader`], and the caller tries the next
+//! address. Every request may be repeated safely.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,8 +23,10 @@ pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
 pub const CHECK_ADDRESSES: &str =
     "check the `managers` setting, and that they run; `catena doctor` tries each";
 
+/// The most chains that one [`Request::Chains`] may name.
 pub const MAX_CHAINS_ASKED: usize = 256;
 
+/// Marks the manager's [`Service`].
 pub struct Manager;
 
 impl Service for Manager {
@@ -52,35 +54,42 @@ impl Elected for Manager {
     }
 }
 
+/// What a manager is asked over a control connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Servers only. Answered by `Grant`, `NameInUse`, `NotYet` or `Refused`.
+    /// A storage server's report, which renews its lease. Servers only. Answered by `Grant`, `NameInUse`, `NotYet` or
+    /// `Refused`.
     Heartbeat(Heartbeat),
-    /// The chains that changed after this revision of the table; zero asks for all. Answered by `Table`.
-    Table { since: u64 },
-    /// Servers only. Answered by `Done`.
+    /// Asks for the chains that have changed. Answered by `Table`.
+    Table {
+        /// The [`Table::revision`] that the caller has. Zero asks for all chains.
+        since: u64,
+    },
+    /// A meta server reports its address and whether it leads. Servers only. Answered by `Done`.
     AnnounceMeta(MetaServer),
-    /// Answered by `Metas`.
+    /// Asks for the meta servers of all volumes. Answered by `Metas`.
     Metas,
-    /// Not for limited credentials. Answered by `Status`.
+    /// Asks for the state of the whole cluster. Not for limited credentials. Answered by `Status`.
     Status,
-    /// Admins only. Answered by `Done` once the order is durable, by `NotYet` or by `Refused`.
+    /// An operator's command. Admins only. Answered by `Done` once the command is durable, by `NotYet` or by `Refused`.
     Admin(Admin),
-    /// How far a volume's log is known to have come. Answered by `Volume`, or by `NotYet` until the cluster has formed.
+    /// Asks for the lineage last recorded for this volume's log. Answered by `Volume`, or by `NotYet` until the cluster
+    /// has formed.
     Volume(u32),
-    /// Servers and admins. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
-    /// founded in another store, or has been restored into one.
+    /// Records the lineage of a volume's log. Servers and admins only. Answered by `Done` once it is durable, by
+    /// `NotYet`, or by `Refused` if the volume was created in another store, or has been restored into one.
     RecordVolume(u32, Lineage),
-    /// The current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stuck on them. Unlike
-    /// `Table`, it does not wait its turn. Answered by `Chains`.
+    /// Asks for the current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stalled on them. Unlike
+    /// `Table`, it does not queue behind other clients' requests. Answered by `Chains`.
     Chains(Vec<ChainId>),
-    /// Answered by `Era`.
+    /// Asks how many times the cluster has been restored. Answered by `Era`.
     Era,
-    /// Admins only. Answered by `Backup`.
+    /// Asks for a copy of the manager's store. Admins only. Answered by `Backup`.
     Backup,
-    /// May this drive, whose index is damaged but still works, give up its copies now? `Done` or `NotYet`.
+    /// Asks whether a drive whose index is damaged, but which still works, may discard its copies now. Answered by
+    /// `Done` or `NotYet`.
     AskToReformat(TargetId),
-    /// Answered by `CheckInAck`, by standbys too.
+    /// Tells the server which managers the sender reaches. Answered by `CheckInAck`, by standbys too.
     CheckIn(CheckIn),
     /// The sender has been unable to reach this manager or meta server for some seconds. Answered by `Done`.
     Unreachable(ServiceKind, SocketAddr),
@@ -88,33 +97,47 @@ pub enum Request {
     UnreachableStorage(Vec<SocketAddr>),
 }
 
+/// A manager's answer. Each [`Request`] says which variants it can get.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
+    /// Renews a storage server's lease, and lists its chains that have changed.
     Grant(Box<Grant>),
-    /// Another incarnation holds the server's name. Send this one as `Heartbeat::replaces` from now on.
+    /// This other incarnation holds the server's name. Send it as `Heartbeat::replaces` from now on.
     NameInUse(u64),
+    /// One page of changes to the chain table.
     Table(Table),
-    /// Leaders first, the latest term first. Empty for a moment after the manager's own failover.
+    /// The known meta servers: leaders first, the latest term first. Empty for a moment after the manager's own
+    /// failover.
     Metas(Vec<MetaServer>),
+    /// The state of the whole cluster.
     Status(Box<Status>),
+    /// The request succeeded, and there is nothing to return.
     Done,
     /// This is the leader, but something must be committed first. Ask it again shortly.
     NotYet,
+    /// This manager is a standby. Try another.
     NotLeader,
     /// Asking again will not help. The text is for the operator.
     Refused(String),
-    /// Nothing, for a volume that has not been founded.
+    /// The lineage recorded for a volume, or `None` if the volume has not been created.
     Volume(Option<Lineage>),
+    /// The cluster's current era.
     Era(Era),
-    /// The store's records at one instant, and the volumes that they name.
+    /// A copy of the manager's store at one instant.
     Backup {
+        /// The version of the records' encoding.
         format: u8,
+        /// The store's records, encoded.
         records: Vec<Vec<u8>>,
+        /// The volumes that the records name.
         volumes: Vec<u32>,
     },
-    /// To a heartbeat: the table is being restored, so send the drives' chains and holdings with the next.
+    /// Answers a heartbeat while the chain table is being rebuilt. The next heartbeat should include each drive's
+    /// chains and inventory.
     RebuildingTable,
+    /// The current versions of the chains that were asked for.
     Chains(Vec<PackedChain>),
+    /// Answers [`Request::CheckIn`].
     CheckInAck(CheckInAck),
 }
 
@@ -122,7 +145,9 @@ pub enum Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ServiceKind {
+    /// The cluster's managers.
     Manager,
+    /// One volume's meta servers.
     Meta,
 }
 
@@ -138,10 +163,11 @@ impl fmt::Display for ServiceKind {
 /// A host that cannot reach storage servers which are up. As text, it is a warning for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionedHost {
+    /// The host's address.
     pub address: IpAddr,
     /// How many servers it has tried and failed to reach.
     pub servers: u32,
-    /// One of them.
+    /// One of those servers.
     pub example: SocketAddr,
 }
 
@@ -159,11 +185,13 @@ impl fmt::Display for PartitionedHost {
 /// A manager or a meta server that other nodes cannot reach. As text, it is a warning for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unreachable {
+    /// Whether it is a manager or a meta server.
     pub service: ServiceKind,
+    /// The address that cannot be reached.
     pub address: SocketAddr,
-    /// How many machines say so.
+    /// How many machines have reported it.
     pub machines: u32,
-    /// One of them.
+    /// One of those machines.
     pub example: IpAddr,
 }
 
@@ -183,20 +211,22 @@ impl fmt::Display for Unreachable {
 pub struct PackedChain(Bytes);
 
 impl PackedChain {
+    /// Encodes `chain`.
     pub fn new(chain: &Chain) -> Self {
         Self(postcard::to_stdvec(chain).expect("a chain can be encoded").into_boxed_slice().into())
     }
 
-    /// Nothing, if it is malformed or the default.
+    /// Decodes the chain. `None` if the bytes are malformed or empty.
     pub fn unpack(&self) -> Option<Chain> {
         postcard::from_bytes(&self.0).ok()
     }
 
-    /// Its id, its version and the number of its members, which is how a [`Chain`] begins.
+    /// Decodes only the chain's identifier, version and number of members, with which a [`Chain`] begins.
     pub fn peek(&self) -> Option<(ChainId, ChainVersion, usize)> {
         postcard::from_bytes(&self.0).ok()
     }
 
+    /// The encoded length.
     pub fn bytes(&self) -> usize {
         self.0.len()
     }
@@ -205,53 +235,64 @@ impl PackedChain {
 /// A page of changes to the chain table, and the latest advice on where to put new data.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
-    /// What to send as `since` next. Revisions hold across managers.
+    /// What to send as `since` next. Revisions stay valid when another manager takes over.
     pub revision: u64,
     /// Further pages are waiting.
     pub has_more: bool,
     /// Chains are numbered from zero up to this, and never go away. Zero until the cluster has formed.
     pub chain_count: u32,
+    /// The chains that changed after `since`.
     pub chains: Vec<PackedChain>,
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
     /// Always the whole list.
     pub avoid: Vec<TargetId>,
-    /// Those of them whose drive or link is slow. Reads should prefer other members too.
+    /// The targets in `avoid` whose drive or link is slow. Reads should prefer other members too.
     pub slow: Vec<TargetId>,
+    /// The cluster's capacity and free space.
     pub space: Space,
 }
 
 /// Room for files: the drives' bytes divided by the number of copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
+    /// How much file data the cluster can hold in all.
     pub capacity_bytes: u64,
+    /// How much more it can hold.
     pub free_bytes: u64,
 }
 
+/// A meta server, as it announces itself to the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetaServer {
+    /// The volume that it serves.
     pub volume: u32,
+    /// The address at which it listens.
     pub address: SocketAddr,
     /// The term in which it leads its volume; none for a standby.
     pub term: Option<u64>,
-    /// None for a standby.
+    /// How full the volume is. `None` for a standby.
     pub usage: Option<Usage>,
     /// The clients' calls that it answers, averaged over about a second. Lease renewals and locks are not counted.
     pub calls_per_second: u64,
 }
 
+/// An operator's command to the manager.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Admin {
     /// Moves every copy elsewhere, without ever going below the full number of copies.
     Drain(Drives),
+    /// Cancels a drain, so that the drives take copies again.
     Undrain(Drives),
-    /// Declares drives that are down gone for good: their chains are rebuilt at once, and they leave the
-    /// status. Refused while one of them is the last hope of a chain.
+    /// Declares drives that are down gone for good: their chains are rebuilt at once, and they leave the status.
+    /// Refused while some chain can be recovered only from these drives.
     Forget(Drives),
-    /// Gives up on chains whose every holder is down or gone, for good. Their data is an error from then on.
+    /// Declares the data of these chains lost. Every holder must be down or gone. This cannot be undone, and reads of
+    /// the data fail from then on.
     Abandon(Vec<ChainId>),
     /// Takes the cluster to this era, unless it is there or further. Comes before a volume is restored.
     AdvanceEra(Era),
-    /// Lets chains serve from a lone holder for which nothing vouches.
+    /// Lets unproven chains serve from their only replica. If that replica lost its last writes, acknowledged data is
+    /// lost.
     Trust(Vec<ChainId>),
     /// Decides what becomes of chains that have lost writes, and ends their alert.
     Resolve(Vec<ChainId>, Resolution),
@@ -268,25 +309,31 @@ pub enum Resolution {
     Acknowledge,
 }
 
-/// After an outage it served without writes that it had committed, as a drive that returned later has shown.
+/// A chain that, after an outage, served without writes that it had committed. A drive that returned later revealed the
+/// loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RolledBackChain {
+    /// The chain's identifier.
     pub chain: ChainId,
     /// The drives that hold writes which the chain still lacks.
     pub preserved_on: Vec<Drives>,
 }
 
-/// It serves nothing: its only holder that is up may have lost the last writes before an outage.
+/// A chain that serves nothing, because its only holder that is up may have lost the last writes before an outage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnprovenChain {
+    /// The chain's identifier.
     pub chain: ChainId,
+    /// The drive of that holder.
     pub survivor: Drives,
 }
 
 /// One drive of a server, or all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Drives {
+    /// The server's name.
     pub server: String,
+    /// The drive's number on the server, or `None` for all of its drives.
     pub drive_number: Option<u16>,
 }
 
@@ -299,35 +346,48 @@ impl fmt::Display for Drives {
     }
 }
 
+/// The leading manager's view of the cluster, which `catena status` shows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The address at which the leading manager listens.
     pub leader: String,
+    /// The leading manager's term.
     pub term: u64,
-    /// All that it has sent since it started: leases, chain tables and the rest.
+    /// The bytes that the leading manager has sent since it started: leases, chain tables and the rest.
     pub sent_bytes: u64,
+    /// The chain table's revision.
     pub revision: u64,
+    /// The number of replicas that each chain should have.
     pub copies: u8,
+    /// The fewest members with which a chain takes writes.
     pub min_copies: u8,
+    /// The cluster's capacity and free space.
     pub space: Space,
+    /// How many chains are in each state.
     pub chains: ChainHealth,
     /// Chains that serve nothing until one of their last holders returns.
     pub unavailable: Vec<UnavailableChain>,
+    /// Chains that wait for a second replica, or for `catena trust`.
     pub unproven: Vec<UnprovenChain>,
+    /// Chains that have lost acknowledged writes.
     pub rolled_back: Vec<RolledBackChain>,
     /// Chains that dropped writes which only one drive had after an outage, and which may have been acknowledged.
     pub possibly_rolled_back: Vec<ChainId>,
-    /// Chains that have been given up for lost. They count nowhere else.
+    /// Chains that an operator has declared lost. No other count includes them.
     pub abandoned: Vec<ChainId>,
+    /// The repairs, drains and rebalancing that are under way.
     pub activities: Vec<Activity>,
+    /// The storage servers and their drives.
     pub servers: Vec<ServerStatus>,
+    /// The meta servers of all volumes.
     pub metas: Vec<MetaServer>,
-    /// Each of these is in `warnings` too.
+    /// Managers and meta servers that some nodes cannot reach. Each of these is in `warnings` too.
     pub unreachable: Vec<Unreachable>,
-    /// The first few of these are in `warnings` too.
+    /// Hosts that cannot reach some storage servers. The first few of these are in `warnings` too.
     pub partitioned_hosts: Vec<PartitionedHost>,
-    /// The busiest first.
+    /// The files with the most traffic, the busiest first.
     pub file_traffic: Vec<FileTraffic>,
+    /// Drives and links that are up, but delay calls.
     pub faulty_parts: Vec<FaultyPart>,
     /// Sentences for the operator: why the cluster has not formed, why evictions are on hold, and the like.
     pub warnings: Vec<String>,
@@ -339,6 +399,7 @@ impl Status {
         self.chains.total > 0 && self.chains.healthy == self.chains.total
     }
 
+    /// Sums up the chains' states, by the worst that applies.
     pub fn health(&self) -> Health {
         match self.chains {
             chains if chains.total == 0 => Health::Forming,
@@ -350,21 +411,24 @@ impl Status {
         }
     }
 
+    /// The addresses of a volume's meta servers.
     pub fn metas_of(&self, volume: u32) -> Vec<SocketAddr> {
         self.metas.iter().filter(|meta| meta.volume == volume).map(|meta| meta.address).collect()
     }
 
+    /// Finds a target and its server.
     pub fn drive(&self, id: TargetId) -> Option<(&ServerStatus, &TargetStatus)> {
         self.servers
             .iter()
             .find_map(|server| Some((server, server.targets.iter().find(|target| target.id == id)?)))
     }
 
+    /// The drives of all servers.
     pub fn targets(&self) -> impl Iterator<Item = &TargetStatus> + Clone {
         self.servers.iter().flat_map(|server| &server.targets)
     }
 
-    /// Each volume that has a leader, as its latest one described it.
+    /// The usage of each volume that has a leader, as its latest leader reported it.
     pub fn volumes(&self) -> BTreeMap<u32, Usage> {
         self.metas.iter().rev().filter_map(|meta| Some((meta.volume, meta.usage?))).collect()
     }
@@ -379,58 +443,77 @@ pub struct FaultyPart {
     pub reason: String,
 }
 
-/// The verdict on the chains.
+/// The cluster's overall state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
+    /// No chains have been created yet.
     Forming,
+    /// Every chain is fully replicated.
     Healthy,
+    /// Some chain is short of copies, but all can be read.
     Degraded,
     /// A block is corrupt in every copy, or a chain has served without writes that it had committed.
     DataLost,
+    /// Some chain serves nothing, so I/O to it blocks.
     Unavailable,
 }
 
 /// Chains by the number of members that answer. The last four add up to the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHealth {
+    /// All chains, except abandoned ones.
     pub total: u32,
+    /// Fully replicated.
     pub healthy: u32,
     /// Short of copies, but taking writes.
     pub degraded: u32,
+    /// Serving reads, but with too few copies to take writes.
     pub read_only: u32,
+    /// Serving nothing.
     pub unavailable: u32,
 }
 
+/// A chain that has no member to serve it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnavailableChain {
+    /// The chain's identifier.
     pub chain: ChainId,
-    /// Any one of these would bring it back. If there are none, its data is lost.
+    /// Any one of these targets would bring the chain back. If there are none, its data is lost.
     pub waiting_for: Vec<TargetId>,
 }
 
 /// Background work that is under way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
+    /// Why copies are being made.
     pub kind: ActivityKind,
+    /// The chains that are finished.
     pub chains_done: u32,
+    /// The chains that still need a copy.
     pub chains_left: u32,
     /// At most this much remains to copy; a returning target needs only what it missed.
     pub bytes_left: u64,
+    /// The recent rate of copying.
     pub bytes_per_second: u64,
-    /// Unknown while nothing moves.
+    /// An estimate of the time to finish. `None` while nothing is being copied.
     pub seconds_left: Option<u64>,
 }
 
+/// The reasons for which the manager copies chains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ActivityKind {
+    /// To restore copies that were lost.
     Repair,
+    /// To empty drives that are to be removed.
     Drain,
+    /// To even out the drives' shares of the chains.
     Rebalance,
 }
 
 impl ActivityKind {
+    /// Every variant, in order.
     pub const ALL: [Self; 3] = [Self::Repair, Self::Drain, Self::Rebalance];
 }
 
@@ -444,60 +527,81 @@ impl fmt::Display for ActivityKind {
     }
 }
 
+/// One storage server in the [`Status`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServerStatus {
+    /// The name under which the server registered.
     pub name: String,
+    /// Its failure domain.
     pub domain: String,
+    /// The address at which it listens.
     pub address: SocketAddr,
+    /// Whether its heartbeats are arriving.
     pub up: bool,
-    /// Since its last heartbeat, or since this manager began to lead.
+    /// The time since its last heartbeat, or since this manager began to lead.
     pub silent_ms: u64,
+    /// Its drives.
     pub targets: Vec<TargetStatus>,
 }
 
+/// One drive in the [`Status`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetStatus {
+    /// The identity that the drive got when it was formatted.
     pub id: TargetId,
+    /// The drive's number on its server.
     pub drive_number: u16,
+    /// Whether the drive is in service, and if not, why.
     pub state: TargetState,
-    /// Why it is failed, slow or cut off; or what is wrong with a drive that is up.
+    /// Why it is failed, slow or partitioned; or what is wrong with a drive that is up.
     pub reason: Option<String>,
     /// It holds a chunk with a block of which no member has a good copy.
     pub has_lost_blocks: bool,
     /// The number of chains that it is a member of.
     pub chains: u32,
-    /// The number of those that it is the head of.
+    /// The number of chains that it is the head of.
     pub heads: u32,
+    /// The number of chains that it is joining.
     pub joining: u32,
     /// The bytes of its chunks, as of a few seconds ago.
     pub stored_bytes: u64,
+    /// The drive's size.
     pub capacity_bytes: u64,
+    /// The drive's unused space.
     pub free_bytes: u64,
+    /// The running totals from its latest heartbeat.
     pub counters: Counters,
     /// How much each counter grew in a recent second.
     pub rates: Counters,
 }
 
+/// Adds up the [`TargetStatus::rates`] of some drives.
 pub fn rates_of<'a>(targets: impl IntoIterator<Item = &'a TargetStatus>) -> Counters {
     targets.into_iter().fold(Counters::default(), |sum, target| sum.zip(target.rates, u64::saturating_add))
 }
 
+/// A drive's state, as the operator sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TargetState {
+    /// In service.
     Up,
+    /// The manager is getting no reports of it.
     Down,
+    /// It has been taken out of service for a fault: see [`TargetStatus::reason`].
     Failed,
     /// A straggler: the drive, or its server's link, is persistently slower than its peers. It is being replaced.
     Slow,
     /// It reaches the manager, but not some of its neighbours.
     Partitioned,
+    /// Its copies are being moved to other drives.
     Draining,
     /// In no chain any more, and safe to remove.
     Drained,
 }
 
 impl TargetState {
+    /// Every variant, in order.
     pub const ALL: [Self; 7] =
         [Self::Up, Self::Down, Self::Failed, Self::Slow, Self::Partitioned, Self::Draining, Self::Drained];
 }

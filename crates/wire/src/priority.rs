@@ -1,12 +1,12 @@
 //! Lets the threads that keep leases alive run ahead of those that move bytes.
 //!
-//! On a saturated machine a heartbeat would otherwise wait its turn among hundreds of busy threads, and a
+//! On a saturated machine a heartbeat would otherwise queue among hundreds of busy threads, and a
 //! healthy server would lose its lease. It takes privileges; without them all threads stay equal.
 //!
 //! A thread inherits the priority of the one that starts it, so whatever an urgent thread may start calls
 //! [`reset_priority`] first.
 //!
-//! In turn, a thread that moves a large write gives way to any that has just woken: see [`Bulk`].
+//! Conversely, a thread that moves a large write yields to any thread that has just woken: see [`Bulk`].
 
 use std::marker::PhantomData;
 use std::sync::LazyLock;
@@ -15,26 +15,27 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-const URGENCY: i32 = 15;
+const NICENESS_BOOST: i32 = 15;
 const MIN_BULK_BYTES: usize = 1 << 20;
 /// Longer than the usual time slice, which is at most 3 ms.
 const BULK_SLICE_NS: u64 = 10_000_000;
 
 /// The niceness that the process was started with.
-static USUAL: LazyLock<i32> = LazyLock::new(|| getpriority_process(Some(getpid())).unwrap_or(0));
+static DEFAULT_NICENESS: LazyLock<i32> = LazyLock::new(|| getpriority_process(Some(getpid())).unwrap_or(0));
 static CONNECTIONS_ARE_URGENT: AtomicBool = AtomicBool::new(false);
 
-/// For the calling thread, which must do little work.
+/// Raises the calling thread's priority, if the process is allowed to. The thread must do little work.
 pub fn raise_priority() {
-    let _ = setpriority_process(None, *USUAL - URGENCY);
+    let _ = setpriority_process(None, *DEFAULT_NICENESS - NICENESS_BOOST);
 }
 
+/// Returns the calling thread to the priority that the process started with.
 pub fn reset_priority() {
-    let _ = setpriority_process(None, *USUAL);
+    let _ = setpriority_process(None, *DEFAULT_NICENESS);
 }
 
-/// For a process whose leases depend on [`crate::runtime`], and which does nothing heavy there. Call it before that
-/// is first used.
+/// Raises the priority of the threads of [`crate::runtime`]. For a process whose leases depend on them, and which does
+/// nothing heavy there. Call it before the runtime is first used.
 pub fn prioritise_connections() {
     CONNECTIONS_ARE_URGENT.store(true, Relaxed);
 }
@@ -50,6 +51,7 @@ pub(crate) fn start_runtime_thread() {
 pub struct Bulk(PhantomData<*const ()>);
 
 impl Bulk {
+    /// Asks for long time slices if `bytes` is at least 1 MiB.
     pub fn for_bytes(bytes: usize) -> Option<Self> {
         (bytes >= MIN_BULK_BYTES).then(|| {
             ask_for_slices(BULK_SLICE_NS);
@@ -64,7 +66,7 @@ impl Drop for Bulk {
     }
 }
 
-/// Zero is the usual length. A thread under another policy than the usual one is left alone.
+/// Zero restores the default length. A thread whose policy is not `SCHED_OTHER` is left alone.
 fn ask_for_slices(nanoseconds: u64) {
     const BYTES: usize = size_of::<libc::sched_attr>();
     // SAFETY: the attributes are integers, of which zero is a valid value. Both calls are given their true size.
@@ -83,12 +85,13 @@ fn ask_for_slices(nanoseconds: u64) {
 pub struct Processor(usize);
 
 impl Processor {
+    /// The core that the calling thread is on.
     pub fn current() -> Self {
         Self(sched_getcpu())
     }
 
-    /// Moves the calling thread to another, if it is on this one and may run elsewhere. A virtual machine's kernel
-    /// would sooner wake a thread beside its waker than rouse an idle core, however much work both have.
+    /// Moves the calling thread off this core, if it is on it and may run elsewhere. A virtual machine's kernel
+    /// prefers to wake a thread on its waker's core rather than on an idle one, however much work both threads have.
     pub fn migrate_away(self) {
         if self == Self::current()
             && self.0 < CpuSet::MAX_CPU

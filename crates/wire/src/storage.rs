@@ -1,4 +1,4 @@
-//! What is said on a lane to a storage server: a [`Request`], then its [`Response`].
+//! The messages on a lane to a storage server: a [`Request`], then its [`Response`].
 
 use std::net::SocketAddr;
 
@@ -12,29 +12,59 @@ pub const MAX_LISTED: u32 = 16_384;
 /// One target's copy of a chain, at the version that the sender believes to be current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
+    /// The chain that stores the chunk.
     pub chain: ChainId,
+    /// The chain version that the sender knows. A replica refuses a version that is out of date.
     pub version: ChainVersion,
+    /// The member that should serve the request.
     pub target: TargetId,
 }
 
+/// The header that starts each exchange on a lane to a storage server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// To any member. Answered with `Data`, `Unchanged` or `Refused`.
+    /// Reads part of a chunk from any member. Answered with `Data`, `Unchanged` or `Refused`.
     Read(Read),
-    /// To the head, or to another member, which passes it on; and followed by a patch's bytes, with one checksum for each of their block pieces.
-    /// The server consumes the bytes even if it refuses. Answered with `Written` or `Refused`.
-    Write { route: Route, write: Write, checksums: Vec<u32> },
-    /// To any member, from servers and admins only: the live chunks above `after`, in order, fences among
-    /// them. Answered with `Listed`, which is empty only at the end, or `Refused`.
-    List { route: Route, after: Option<ChunkId>, limit: u32 },
+    /// Changes a chunk. It goes to the head, or to another member, which passes it on. A patch's bytes follow, and the
+    /// server consumes them even if it refuses. Answered with `Written` or `Refused`.
+    Write {
+        /// The replica that the request is for.
+        route: Route,
+        /// The chunk, and the change to make to it.
+        write: Write,
+        /// One checksum for each part of the patch's bytes that lies in one block.
+        checksums: Vec<u32>,
+    },
+    /// Lists a chain's live chunks in order, including fences. To any member, from servers and admins only. Answered
+    /// with `Listed`, which is empty only at the end, or `Refused`.
+    List {
+        /// The replica that the request is for.
+        route: Route,
+        /// Only chunks with a higher identifier are returned. `None` starts at the first.
+        after: Option<ChunkId>,
+        /// The maximum number of chunks to list: see also [`MAX_LISTED`].
+        limit: u32,
+    },
     /// From servers only. One message of the chain protocol follows, as a header of its own.
     Peer,
     /// Answered with `Pong`, touching no drive. Shows that a server that went silent is back.
     Ping,
-    /// Like `Read`, but answered with `Overloaded` if the server is sending to more than `max_readers` readers.
-    ReadUnlessOverloaded { read: Read, max_readers: u32 },
-    /// To any member, from admins only: a page of its own copies above `after`. Answered with `Inspected` or `Refused`.
-    Inspect { route: Route, after: Option<ChunkId>, reads_data: bool },
+    /// Like `Read`, but a busy server answers `Overloaded`, so that the reader can try another member.
+    ReadUnlessOverloaded {
+        /// The read to serve.
+        read: Read,
+        /// The server counts as overloaded if it is sending to more readers than this.
+        max_readers: u32,
+    },
+    /// Describes a page of one member's own copies. From admins only. Answered with `Inspected` or `Refused`.
+    Inspect {
+        /// The replica that the request is for.
+        route: Route,
+        /// Only chunks with a higher identifier are returned. `None` starts at the first.
+        after: Option<ChunkId>,
+        /// The member also reads each chunk, verifies its checksums, and repairs what it can.
+        reads_data: bool,
+    },
     /// From admins only: open the drive in this directory of the server. Answered with `Bay`.
     AddDrive(String),
     /// From admins only: close the drive with this number. Answered with `Bay`.
@@ -48,74 +78,99 @@ pub enum Request {
     Ack,
 }
 
+/// A request for a range of one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
+    /// The replica that the request is for.
     pub route: Route,
+    /// The chunk's identifier.
     pub chunk: ChunkId,
+    /// The first byte wanted, counted from the start of the chunk.
     pub offset: u32,
+    /// The number of bytes wanted. The server sends whole blocks: see [`Read::span`].
     pub length: u32,
     /// The reader holds this version, and wants no bytes if it is still the current one.
     pub cached_version: Option<Version>,
-    /// Bytes from this replica failed their checksums. It must check its copy before it sends any, and if
-    /// that is damaged, refuse with `Corrupt` and repair it.
+    /// Bytes from this replica failed their checksums at the reader. The replica must check its copy before it sends
+    /// any more. If the copy is damaged, it refuses with `Corrupt` and repairs it.
     pub verify: bool,
     /// Others are writing the file, and the reader has asked for this range before.
     pub is_hot: bool,
 }
 
+/// The header that answers a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// Followed by `length` bytes.
+    /// The result of a read. [`Data::length`] bytes follow.
     Data(Data),
+    /// The reader's [`Read::cached_version`] is still current, so no bytes follow.
     Unchanged,
+    /// The write is committed.
     Written {
+        /// The chunk's version after the write.
         version: Version,
     },
+    /// One page of a chain's chunks, in order.
     Listed(Vec<ChunkId>),
+    /// Answers a `Ping`.
     Pong,
+    /// The request failed. The refusal says whether and where to retry.
     Refused(Refusal),
-    /// With the number of readers that it is sending to.
+    /// The read was not served, because the server is sending to this many readers.
     Overloaded(u32),
+    /// Answers `Inspect`.
     Inspected(Inspection),
     /// The drive that was added or removed, if there was one; or why that was refused.
     Bay(Result<Option<BayInfo>, String>),
 }
 
+/// One page of a member's copies, for comparison with the other members'.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspection {
+    /// The live chunks, in order.
     pub copies: Vec<ChunkCopy>,
-    /// Where to go on. Nothing at the end.
+    /// The `after` of the next request, or `None` at the end.
     pub continue_after: Option<ChunkId>,
 }
 
 /// One member's committed version of a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkCopy {
+    /// The chunk's identifier.
     pub chunk: ChunkId,
+    /// The version that this member has committed.
     pub version: Version,
+    /// The chunk's length in bytes.
     pub length: u32,
-    /// Of its blocks' checksums.
+    /// A checksum of the chunk's block checksums.
     pub digest: u32,
+    /// What verifying the bytes showed.
     pub condition: CopyCondition,
 }
 
+/// Whether a copy's bytes match their checksums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyCondition {
-    /// Or its bytes were not read.
+    /// Every block matched, or the bytes were not read.
     Intact,
+    /// A block was bad, and has been rewritten from another member.
     Repaired,
     /// It has a bad block that no member can supply.
     Corrupt,
 }
 
+/// Describes the bytes that follow in answer to a [`Read`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Data {
+    /// The version of the chunk that the bytes come from.
     pub version: Version,
+    /// The length of the whole chunk at that version.
     pub chunk_length: u32,
-    /// With `length`, exactly the [`Read::span`] of the request.
+    /// Where in the chunk the bytes start. With `length`, exactly the [`Read::span`] of the request.
     pub offset: u32,
+    /// The number of bytes that follow.
     pub length: u32,
-    /// One for each block that is sent.
+    /// One checksum for each block that is sent.
     pub checksums: Vec<u32>,
     /// How many other requests the target had in progress.
     pub queue_depth: u32,
@@ -127,6 +182,7 @@ pub struct Data {
 }
 
 impl Request {
+    /// The replica that the request is for, or `None` if it is for the server as a whole.
     pub fn route(&self) -> Option<Route> {
         match self {
             Self::Read(Read { route, .. }) | Self::Write { route, .. } | Self::List { route, .. } => {

@@ -1,9 +1,11 @@
 //! The calling end of a control connection.
 //!
-//! A connection is opened on first use, and replaced on the first use after it fails. While the server
-//! owes anything, silence is met with a ping, and then the calls fail. The connection itself is given up only
-//! once a fresh one gets through. That finds a healed network at once, where TCP's retransmissions may have backed
-//! off for minutes; but on a link that is merely full, the old connection recovers and no handshake would finish.
+//! A connection is opened on first use, and replaced on the first use after it fails. If the server is
+//! silent after something was sent, the caller pings it, and if the silence lasts, fails the waiting calls.
+//!
+//! A silent connection is closed once a new handshake succeeds, or after `MAX_SILENT_WAIT`. The new handshake detects
+//! the end of a partition at once, whereas TCP's retransmissions may have backed off for minutes. The old connection is
+//! kept meanwhile because on a congested link it recovers, and a new handshake might never finish.
 
 use std::collections::HashMap;
 use std::io;
@@ -20,17 +22,18 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::frame::{Drain, Frame, Head, Kind, Outbox};
+use super::frame::{Frame, FrameHeader, Kind, Outbox, OutboxWriter};
 use super::{MAX_CALLS, Service};
 use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::{self, Purpose, Stream};
 use crate::{Endpoint, Error, Expiry, runtime};
 
-/// Silence is counted in ticks that this process has lived through, so its own pause blames nobody.
+/// Silence is counted in timer ticks, not by the clock, so that a pause of this process is not taken for a silent
+/// server.
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
-/// It bounds how late a request can still be delivered.
+/// A silent connection is closed after this long, which bounds how late a request can still be delivered.
 const MAX_SILENT_WAIT: Duration = Duration::from_secs(10);
 const SILENT: &str = "it has gone silent";
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
@@ -54,6 +57,7 @@ impl<S: Service> Caller<S> {
         Self { link: link.into(), service: PhantomData }
     }
 
+    /// The server that this caller talks to.
     pub fn address(&self) -> SocketAddr {
         self.link.address
     }
@@ -63,7 +67,7 @@ impl<S: Service> Caller<S> {
     pub async fn call(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
         let address = self.address();
         let exchange = async {
-            let connection = self.trusted_connection().await?;
+            let connection = self.responsive_connection().await?;
             let call = connection.next_call.fetch_add(1, Relaxed);
             connection.call(call, Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?).await
         };
@@ -74,7 +78,7 @@ impl<S: Service> Caller<S> {
             Ok(_) => "it is longer than expected".into(),
             Err(error) => error.to_string(),
         };
-        Err(Error::Unreadable { address, reason }).inspect_err(handshake::complain)
+        Err(Error::Unreadable { address, reason }).inspect_err(handshake::warn_if_permanent)
     }
 
     /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
@@ -107,7 +111,7 @@ impl<S: Service> Caller<S> {
 
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
     pub(super) async fn connected(&self) -> Result<(), Error> {
-        self.retire_outdated();
+        self.close_if_credentials_renewed();
         let connection = self.connection();
         let mut status = connection.status.subscribe();
         match status.wait_for(|status| matches!(status, Status::Open | Status::Failed(_))).await.as_deref() {
@@ -118,7 +122,7 @@ impl<S: Service> Caller<S> {
 
     /// Closes a connection that was opened before the credentials were renewed, if no call is using it, so
     /// that the server sees the renewal.
-    fn retire_outdated(&self) {
+    fn close_if_credentials_renewed(&self) {
         let expiry = self.link.endpoint.credentials.claims().expiry;
         // The link holds one reference, and the connection's task another. More are made only under the lock.
         let is_outdated = |(connection, _): &mut (Arc<Connection>, _)| {
@@ -129,15 +133,15 @@ impl<S: Service> Caller<S> {
         }
     }
 
-    /// Waits a while for one that is in doubt to recover or be replaced.
-    async fn trusted_connection(&self) -> Result<Arc<Connection>, Error> {
+    /// The current connection. If it has gone silent, waits briefly for it to recover or be replaced.
+    async fn responsive_connection(&self) -> Result<Arc<Connection>, Error> {
         let connection = self.connection();
         if !matches!(*connection.status.borrow(), Status::Silent) {
             return Ok(connection);
         }
         let mut status = connection.status.subscribe();
-        let verdict = status.wait_for(|status| !matches!(status, Status::Silent));
-        if timeout(TICK * SILENT_TICKS_TO_GIVE_UP, verdict).await.is_err() {
+        let change = status.wait_for(|status| !matches!(status, Status::Silent));
+        if timeout(TICK * SILENT_TICKS_TO_GIVE_UP, change).await.is_err() {
             return Err(Error::Unreachable { address: self.address(), reason: SILENT.into() });
         }
         Ok(self.connection())
@@ -153,8 +157,10 @@ impl<S: Service> Caller<S> {
             dial_at = dial_at.max(connection.dial_at + REDIAL_INTERVAL);
         }
         let expiry = self.link.endpoint.credentials.claims().expiry;
-        let (connection, drain) = Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at, expiry);
-        let task = runtime().spawn(connection.clone().run(self.link.endpoint.clone(), S::NAME, drain));
+        let (connection, outbox_writer) =
+            Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at, expiry);
+        let task =
+            runtime().spawn(connection.clone().run(self.link.endpoint.clone(), S::NAME, outbox_writer));
         *current = Some((connection.clone(), task.abort_handle()));
         connection
     }
@@ -177,7 +183,7 @@ impl Drop for Link {
 enum Status {
     Dialing,
     Open,
-    /// It has gone silent, and no other has got through yet.
+    /// The server has stopped answering, and no new connection has succeeded yet.
     Silent,
     Failed(Error),
 }
@@ -188,16 +194,16 @@ struct Connection {
     address: SocketAddr,
     max_frame_bytes: usize,
     dial_at: Instant,
-    /// Of our own credentials, when it was made.
+    /// The expiry of the credentials with which this process opened the connection.
     expiry: Expiry,
     status: watch::Sender<Status>,
     outbox: Outbox,
     permits: Semaphore,
     next_call: AtomicU64,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Answer>>>,
-    /// Something was sent, or a call was waiting, since the server was last heard.
-    owed: AtomicBool,
-    heard: AtomicBool,
+    /// Something was sent, or a call was waiting, since bytes last arrived from the server.
+    expects_traffic: AtomicBool,
+    has_received: AtomicBool,
     wake_watchdog: Notify,
 }
 
@@ -216,8 +222,8 @@ impl Connection {
         max_frame_bytes: usize,
         dial_at: Instant,
         expiry: Expiry,
-    ) -> (Arc<Self>, Drain) {
-        let (outbox, drain) = Outbox::new(max_frame_bytes);
+    ) -> (Arc<Self>, OutboxWriter) {
+        let (outbox, outbox_writer) = Outbox::new(max_frame_bytes);
         let connection = Self {
             address,
             max_frame_bytes,
@@ -228,11 +234,11 @@ impl Connection {
             permits: Semaphore::new(MAX_CALLS),
             next_call: AtomicU64::new(0),
             waiting: Mutex::default(),
-            owed: AtomicBool::new(false),
-            heard: AtomicBool::new(false),
+            expects_traffic: AtomicBool::new(false),
+            has_received: AtomicBool::new(false),
             wake_watchdog: Notify::new(),
         };
-        (connection.into(), drain)
+        (connection.into(), outbox_writer)
     }
 
     fn failure(&self) -> Option<Error> {
@@ -243,7 +249,7 @@ impl Connection {
     }
 
     fn expect_traffic(&self) {
-        if !self.owed.swap(true, Relaxed) {
+        if !self.expects_traffic.swap(true, Relaxed) {
             self.wake_watchdog.notify_one();
         }
     }
@@ -264,7 +270,7 @@ impl Connection {
         answered.await.expect("a waiting call is always answered")
     }
 
-    async fn run(self: Arc<Self>, endpoint: Endpoint, service: &'static str, drain: Drain) {
+    async fn run(self: Arc<Self>, endpoint: Endpoint, service: &'static str, outbox_writer: OutboxWriter) {
         if self.dial_at > Instant::now() {
             sleep_until(self.dial_at).await;
         }
@@ -272,7 +278,8 @@ impl Connection {
         let error = match handshake::dial(&endpoint, self.address, purpose).await {
             Ok(established) => {
                 self.status.send_replace(Status::Open);
-                let reason = self.converse(established.stream, drain, &endpoint, service).await;
+                let reason =
+                    self.exchange_frames(established.stream, outbox_writer, &endpoint, service).await;
                 Error::Lost { address: self.address, reason }
             }
             Err(error) => error,
@@ -289,16 +296,22 @@ impl Connection {
     }
 
     /// Returns why the connection ended.
-    async fn converse(&self, stream: Stream, drain: Drain, endpoint: &Endpoint, service: &str) -> String {
+    async fn exchange_frames(
+        &self,
+        stream: Stream,
+        outbox_writer: OutboxWriter,
+        endpoint: &Endpoint,
+        service: &str,
+    ) -> String {
         // Closing discards what is unsent, so that a healed network does not deliver it minutes later.
         let _ = SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO));
         tune_for_control(stream.get_ref().0);
         let (reader, writer) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;
-            outcome = drain.write_to(writer) => outcome,
+            outcome = outbox_writer.write_to(writer) => outcome,
             outcome = self.read(reader) => outcome,
-            () = self.watch_for_death(endpoint, service) => Err(io::Error::other(SILENT)),
+            () = self.wait_until_dead(endpoint, service) => Err(io::Error::other(SILENT)),
         };
         match outcome {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error.to_string(),
@@ -308,14 +321,14 @@ impl Connection {
 
     async fn read(&self, mut stream: ReadHalf<Stream>) -> io::Result<()> {
         loop {
-            let head = Head::read(&mut stream, self.max_frame_bytes).await?;
-            let mut body = vec![0; head.length];
-            self.heard.store(true, Relaxed);
+            let header = FrameHeader::read(&mut stream, self.max_frame_bytes).await?;
+            let mut body = vec![0; header.length];
+            self.has_received.store(true, Relaxed);
             for part in body.chunks_mut(64 << 10) {
                 stream.read_exact(part).await?;
-                self.heard.store(true, Relaxed);
+                self.has_received.store(true, Relaxed);
             }
-            let answer = match head.kind {
+            let answer = match header.kind {
                 Kind::Pong => continue,
                 Kind::Response => Ok(body),
                 Kind::Busy => Err(Error::Busy { address: self.address }),
@@ -325,20 +338,20 @@ impl Connection {
                 }
                 kind => return Err(malformed(format!("it sent a {kind:?} frame"))),
             };
-            if let Some(waiting) = self.waiting.lock().remove(&head.call) {
+            if let Some(waiting) = self.waiting.lock().remove(&header.call) {
                 let _ = waiting.send(answer);
             }
         }
     }
 
     /// Returns once the connection is not worth keeping.
-    async fn watch_for_death(&self, endpoint: &Endpoint, service: &str) {
+    async fn wait_until_dead(&self, endpoint: &Endpoint, service: &str) {
         let silence = Error::Lost { address: self.address, reason: SILENT.into() };
         loop {
-            self.watch_for_silence().await;
+            self.wait_for_silence().await;
             self.status.send_replace(Status::Silent);
             let recovery = async {
-                while !self.heard.load(Relaxed) {
+                while !self.has_received.load(Relaxed) {
                     self.fail_calls(&silence);
                     sleep(TICK).await;
                 }
@@ -352,7 +365,8 @@ impl Connection {
             };
             tokio::select! {
                 () = recovery => self.status.send_replace(Status::Open),
-                // A slow link needs a patient handshake, but one that a cut has swallowed must not hide its healing.
+                // A slow link needs a long timeout for the handshake. Short attempts run beside it, because a handshake
+                // that was lost in a partition would delay noticing that the partition has ended.
                 _ = timeout(MAX_SILENT_WAIT, replacement(MAX_SILENT_WAIT)) => return,
                 () = replacement(2 * TICK) => return,
             };
@@ -360,20 +374,20 @@ impl Connection {
     }
 
     /// Returns once the server has been silent for too long. An idle connection costs no wake-ups.
-    async fn watch_for_silence(&self) {
+    async fn wait_for_silence(&self) {
         let mut silent_ticks = 0;
         while silent_ticks < SILENT_TICKS_TO_GIVE_UP {
-            while !self.owed.load(Relaxed) && self.waiting.lock().is_empty() {
+            while !self.expects_traffic.load(Relaxed) && self.waiting.lock().is_empty() {
                 self.wake_watchdog.notified().await;
             }
             sleep(TICK).await;
-            if self.heard.swap(false, Relaxed) {
+            if self.has_received.swap(false, Relaxed) {
                 silent_ticks = 0;
-                self.owed.store(false, Relaxed);
+                self.expects_traffic.store(false, Relaxed);
                 continue;
             }
             silent_ticks += 1;
-            self.owed.store(true, Relaxed);
+            self.expects_traffic.store(true, Relaxed);
             self.outbox.try_push(Frame::signal(Kind::Ping));
         }
     }

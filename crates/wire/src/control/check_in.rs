@@ -27,31 +27,31 @@ use crate::meta::Meta;
 /// A candidate that takes longer than this to answer a check-in counts as unreachable.
 pub const CHECK_IN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest retransmission timeout of our connections. A slower answer may have lost a packet.
-const PROMPT: Duration = Duration::from_millis(50);
+const SLOW_ANSWER: Duration = Duration::from_millis(50);
 /// A link counts as lossy if more of its last sixteen answers were slow. A busy processor may delay a few.
 const SLOW_ANSWERS_TOLERATED: u32 = 2;
-/// Time for the first handshakes with new candidates.
-const SETTLING: Duration = Duration::from_secs(2);
-/// After a failure, and between two looks at the list of candidates.
+/// How long the first handshakes with new candidates may take. Slow answers do not count meanwhile.
+const CONNECT_GRACE: Duration = Duration::from_secs(2);
+/// The pause after a failed check-in, and between two checks of the list of candidates.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the manager is told of a candidate that stays unreachable.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A candidate that merely restarts is not reported.
+/// How long a candidate must be unreachable before it is reported. A restart takes less.
 const REPORT_AFTER: Duration = Duration::from_secs(3);
 const META_DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
-/// A meta server that the manager no longer lists may be running, but cut off from the manager.
+/// A meta server that the manager no longer lists may be running, but partitioned from the manager.
 const META_REMEMBERED_FOR: Duration = Duration::from_secs(300);
 
 /// Names one manager or meta process, by whatever address it is reached. Drawn at random when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CandidateId(pub u64);
 
-/// What a node tells a candidate.
+/// A node's report to a leader or a standby (a *candidate*) of which candidates it can reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckIn {
-    /// The candidates that answered its latest check-ins.
+    /// The candidates that answered the sender's latest check-ins.
     pub reaches: Vec<CandidateId>,
-    /// Its link to the candidate that receives this.
+    /// The state of the sender's link to the candidate that receives this.
     pub link: LinkQuality,
 }
 
@@ -64,12 +64,14 @@ pub enum LinkQuality {
     Healing,
     /// Answers have been slow, so the fault may be in the sender's own link.
     Lossy,
+    /// Answers have been prompt, so a missing candidate really is unreachable from the sender.
     Clean,
 }
 
 /// A candidate's answer to a [`CheckIn`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckInAck {
+    /// The identity of the process that answers.
     pub candidate: CandidateId,
     /// When to check in again.
     pub interval: Duration,
@@ -77,9 +79,12 @@ pub struct CheckInAck {
 
 /// A service whose servers elect a leader.
 pub trait Elected: Service {
+    /// Names the service in reports of unreachable servers.
     const KIND: ServiceKind;
 
+    /// Wraps a check-in in the service's request type.
     fn check_in(check_in: CheckIn) -> Self::Request;
+    /// Unwraps the answer to a check-in, or gives `None` for any other response.
     fn check_in_ack(response: Self::Response) -> Option<CheckInAck>;
 }
 
@@ -87,13 +92,13 @@ pub trait Elected: Service {
 #[derive(Clone, Debug, Default)]
 pub struct Contacts {
     links: BTreeMap<SocketAddr, Contact>,
-    settled_at: Moment,
+    grace_ends_at: Moment,
     healed_at: Moment,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Contact {
-    /// Nothing, unless the last check-in was answered.
+    /// Who answered the last check-in, if anyone did.
     candidate: Option<CandidateId>,
     /// One bit for each of the last check-ins.
     slow_answers: u16,
@@ -104,13 +109,13 @@ impl Contacts {
     pub fn set_addresses(&mut self, addresses: &[SocketAddr], now: Moment) {
         let known = |address| self.links.get(address).copied().unwrap_or_default();
         self.links = addresses.iter().map(|address| (*address, known(address))).collect();
-        self.settled_at = now + SETTLING;
+        self.grace_ends_at = now + CONNECT_GRACE;
     }
 
     /// What to send to the candidate at `address`.
     pub fn check_in(&self, address: SocketAddr, now: Moment) -> CheckIn {
         let link = match self.links.get(&address) {
-            _ if now < self.settled_at => LinkQuality::New,
+            _ if now < self.grace_ends_at => LinkQuality::New,
             _ if now < self.healed_at => LinkQuality::Healing,
             Some(contact) if contact.slow_answers.count_ones() <= SLOW_ANSWERS_TOLERATED => {
                 LinkQuality::Clean
@@ -120,7 +125,8 @@ impl Contacts {
         CheckIn { reaches: self.links.values().filter_map(|contact| contact.candidate).collect(), link }
     }
 
-    /// Records who answered a check-in that was `sent` then, if anyone did. Returns whether that is news.
+    /// Records who answered a check-in that was sent at `sent`, if anyone did. Returns whether that differs from the
+    /// previous check-in.
     pub fn note(
         &mut self,
         address: SocketAddr,
@@ -129,10 +135,10 @@ impl Contacts {
         now: Moment,
     ) -> bool {
         let Some(contact) = self.links.get_mut(&address) else { return false };
-        // A refused connection is prompt too: a candidate that has restarted is as good as ever.
-        let is_slow = now - sent >= PROMPT && sent >= self.settled_at;
+        // A refused connection fails quickly, so a candidate's restart does not make its link count as lossy.
+        let is_slow = now - sent >= SLOW_ANSWER && sent >= self.grace_ends_at;
         contact.slow_answers = contact.slow_answers << 1 | u16::from(is_slow);
-        if contact.candidate.is_none() && answered.is_some() && sent >= self.settled_at {
+        if contact.candidate.is_none() && answered.is_some() && sent >= self.grace_ends_at {
             self.healed_at = now + CHECK_IN_TIMEOUT + RETRY_INTERVAL;
         }
         std::mem::replace(&mut contact.candidate, answered) != answered
@@ -147,11 +153,11 @@ impl<S: Elected> LeaderClient<S> {
             addresses.sort();
             addresses
         };
-        let rounds = Rounds { contacts: Mutex::default(), news: Notify::new(), managers };
+        let group = CheckInGroup { contacts: Mutex::default(), changed: Notify::new(), managers };
         loop {
             let addresses = sorted_addresses();
-            rounds.contacts.lock().set_addresses(&addresses, Moment::now());
-            let check_ins = addresses.iter().map(|&address| rounds.check_in_with(self.caller(address)));
+            group.contacts.lock().set_addresses(&addresses, Moment::now());
+            let check_ins = addresses.iter().map(|&address| group.check_in_with(self.caller(address)));
             let change = async {
                 while sorted_addresses() == addresses {
                     sleep(RETRY_INTERVAL).await;
@@ -166,14 +172,14 @@ impl<S: Elected> LeaderClient<S> {
 }
 
 /// What the check-ins with one service's candidates share.
-struct Rounds<'a> {
+struct CheckInGroup<'a> {
     contacts: Mutex<Contacts>,
     /// Some candidate has become reachable or unreachable, and the others should hear of it at once.
-    news: Notify,
+    changed: Notify,
     managers: &'a LeaderClient<Manager>,
 }
 
-impl Rounds<'_> {
+impl CheckInGroup<'_> {
     async fn check_in_with<S: Elected>(&self, caller: Caller<S>) -> Infallible {
         let answered_at = Mutex::new(Moment::now());
         let check_ins = async {
@@ -183,7 +189,7 @@ impl Rounds<'_> {
                     *answered_at.lock() = Moment::now();
                 }
                 let pause = check_in_ack.map_or(RETRY_INTERVAL, |check_in_ack| check_in_ack.interval);
-                let _ = timeout(pause, self.news.notified()).await;
+                let _ = timeout(pause, self.changed.notified()).await;
             }
         };
         let reports = async {
@@ -213,7 +219,7 @@ impl Rounds<'_> {
             sent,
             Moment::now(),
         ) {
-            self.news.notify_waiters();
+            self.changed.notify_waiters();
         }
         check_in_ack
     }
@@ -251,11 +257,14 @@ mod tests {
     }
 
     #[test]
-    fn a_link_is_new_at_first_lossy_after_three_slow_answers_and_healing_after_a_cut() {
+    fn a_link_is_new_at_first_lossy_after_three_slow_answers_and_healing_after_a_partition() {
         let [one, other] = [1, 2].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
         let (mut contacts, answer) = (Contacts::default(), Some(CandidateId(7)));
         contacts.set_addresses(&[one, other], at(0));
-        assert!(contacts.note(one, answer, at(0), at(900)), "a slow first handshake is news, and no loss");
+        assert!(
+            contacts.note(one, answer, at(0), at(900)),
+            "a slow first handshake is a change, and no loss"
+        );
         assert_eq!(contacts.check_in(one, at(1000)).link, LinkQuality::New);
         contacts.note(other, None, at(2000), at(3000));
         let expected = CheckIn { reaches: vec![CandidateId(7)], link: LinkQuality::Clean };

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use super::frame::{Frame, Head, Kind, Outbox};
+use super::frame::{Frame, FrameHeader, Kind, Outbox};
 use super::{Handler, MAX_CALLS, Service};
 use crate::Peer;
 use crate::endpoint::tune_for_control;
@@ -21,9 +21,10 @@ use crate::handshake::Stream;
 
 /// Frames above this size draw on a budget that all connections share, until they have been handled.
 pub const LARGE_FRAME_BYTES: usize = 64 << 10;
+/// The memory that a listener allows for large frames, over all its connections.
 pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
-const REASSURE_INTERVAL: Duration = Duration::from_millis(200);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Dispatcher<S, H> {
     handler: Arc<H>,
@@ -51,10 +52,10 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     pub async fn serve(self, stream: Stream, peer: Peer) {
         tune_for_control(stream.get_ref().0);
         let (reader, writer) = tokio::io::split(stream);
-        let (outbox, drain) = Outbox::new(S::MAX_FRAME_BYTES);
+        let (outbox, outbox_writer) = Outbox::new(S::MAX_FRAME_BYTES);
         let outcome = tokio::select! {
             outcome = self.read(reader, peer, outbox) => outcome,
-            outcome = drain.write_to(writer) => outcome,
+            outcome = outbox_writer.write_to(writer) => outcome,
         };
         if let Err(error) = outcome
             && error.kind() == io::ErrorKind::InvalidData
@@ -66,16 +67,16 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, outbox: Outbox) -> io::Result<()> {
         let permits = Arc::new(Semaphore::new(MAX_CALLS));
         loop {
-            let head = Head::read(&mut stream, S::MAX_FRAME_BYTES).await?;
-            let body = self.read_body(&mut stream, head.length, &outbox).await?;
-            match head.kind {
+            let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await?;
+            let body = self.read_body(&mut stream, header.length, &outbox).await?;
+            match header.kind {
                 Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
                 Kind::Message => {
                     self.handler.message(peer, postcard::from_bytes(&body.bytes).map_err(malformed)?);
                 }
                 Kind::Request => match permits.clone().try_acquire_owned() {
-                    Ok(permit) => self.start_call(peer, head.call, body, permit, outbox.clone())?,
-                    Err(_) => outbox.push(Frame::new(Kind::Busy, head.call, &())).await,
+                    Ok(permit) => self.start_call(peer, header.call, body, permit, outbox.clone())?,
+                    Err(_) => outbox.push(Frame::new(Kind::Busy, header.call, &())).await,
                 },
                 kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
             }
@@ -99,12 +100,12 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             let budget = self.budget.clone().acquire_many_owned(length as u32).await.ok();
             timeout(LARGE_FRAME_TIMEOUT, read(budget)).await?
         };
-        // The caller's pings are stuck behind this frame, so it is told unasked that we are alive.
+        // The caller's pings are stuck behind this frame, so send pongs unasked to show that we are alive.
         let mut read_within_budget = std::pin::pin!(read_within_budget);
         loop {
             tokio::select! {
                 body = &mut read_within_budget => return body,
-                () = sleep(REASSURE_INTERVAL) => outbox.try_push(Frame::signal(Kind::Pong)),
+                () = sleep(KEEPALIVE_INTERVAL) => outbox.try_push(Frame::signal(Kind::Pong)),
             };
         }
     }

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use crate::Error;
 use crate::error::malformed;
 
-const HEAD_BYTES: usize = 13;
+const HEADER_BYTES: usize = 13;
 /// What a queued frame is taken to cost beyond its bytes.
 const OVERHEAD_BYTES: usize = 128;
 /// The queue holds one frame of the largest size, and this much more.
@@ -30,16 +30,22 @@ pub fn control_bytes_sent() -> u64 {
     SENT_BYTES.load(Relaxed)
 }
 
+/// What a frame's body is. The discriminant is sent as one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// A call, which the server answers under the same number.
     Request,
+    /// The handler's answer to a call.
     Response,
     /// In place of a response: the request was not handled.
     Busy,
     /// In place of a response that is over the limit. The body is its size.
     TooLarge,
+    /// A one-way message.
     Message,
+    /// Asks a silent server for a sign of life.
     Ping,
+    /// Shows that the server is alive. It may also be sent unasked.
     Pong,
 }
 
@@ -48,15 +54,15 @@ impl Kind {
         [Self::Request, Self::Response, Self::Busy, Self::TooLarge, Self::Message, Self::Ping, Self::Pong];
 }
 
-pub struct Head {
+pub struct FrameHeader {
     pub length: usize,
     pub kind: Kind,
     pub call: u64,
 }
 
-impl Head {
+impl FrameHeader {
     pub async fn read(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
-        let mut bytes = [0; HEAD_BYTES];
+        let mut bytes = [0; HEADER_BYTES];
         stream.read_exact(&mut bytes).await?;
         let [a, b, c, d, kind, call @ ..] = bytes;
         let length = u32::from_le_bytes([a, b, c, d]) as usize;
@@ -73,12 +79,12 @@ pub struct Frame(Vec<u8>);
 impl Frame {
     pub fn new(kind: Kind, call: u64, body: &impl Serialize) -> Self {
         let mut bytes = Vec::with_capacity(256);
-        bytes.resize(HEAD_BYTES, 0);
+        bytes.resize(HEADER_BYTES, 0);
         let mut bytes = postcard::to_extend(body, bytes).expect("every message type can be encoded");
-        let length = (bytes.len() - HEAD_BYTES) as u32;
+        let length = (bytes.len() - HEADER_BYTES) as u32;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes[4] = kind as u8;
-        bytes[5..HEAD_BYTES].copy_from_slice(&call.to_le_bytes());
+        bytes[5..HEADER_BYTES].copy_from_slice(&call.to_le_bytes());
         Self(bytes)
     }
 
@@ -87,7 +93,7 @@ impl Frame {
     }
 
     pub fn body_bytes(&self) -> usize {
-        self.0.len() - HEAD_BYTES
+        self.0.len() - HEADER_BYTES
     }
 
     pub fn within(self, limit: usize) -> Result<Self, Error> {
@@ -107,17 +113,19 @@ type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
 pub struct Outbox {
     space: Arc<Semaphore>,
     frames: mpsc::UnboundedSender<(Frame, OwnedSemaphorePermit)>,
-    shortcut: Arc<Shortcut>,
+    idle_writer: Arc<IdleWriter>,
 }
 
-pub struct Drain {
+/// The task that writes an [`Outbox`]'s frames to the socket.
+pub struct OutboxWriter {
     frames: mpsc::UnboundedReceiver<(Frame, OwnedSemaphorePermit)>,
-    shortcut: Arc<Shortcut>,
+    idle_writer: Arc<IdleWriter>,
 }
 
-/// An idle drain leaves its writer here, as waking it would take longer than writing.
+/// Holds the socket while the [`OutboxWriter`] is idle, so that a sender can write directly. Waking the task would take
+/// longer than the write.
 #[derive(Default)]
-struct Shortcut {
+struct IdleWriter {
     writer: Mutex<Option<Writer>>,
     /// Frames that were queued, and are not yet in the writer.
     queued: AtomicUsize,
@@ -125,10 +133,13 @@ struct Shortcut {
 }
 
 impl Outbox {
-    pub fn new(max_frame_bytes: usize) -> (Self, Drain) {
-        let ((frames, receiver), shortcut) = (mpsc::unbounded_channel(), Arc::<Shortcut>::default());
+    pub fn new(max_frame_bytes: usize) -> (Self, OutboxWriter) {
+        let ((frames, receiver), idle_writer) = (mpsc::unbounded_channel(), Arc::<IdleWriter>::default());
         let space = Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES));
-        (Self { space, frames, shortcut: shortcut.clone() }, Drain { frames: receiver, shortcut })
+        (
+            Self { space, frames, idle_writer: idle_writer.clone() },
+            OutboxWriter { frames: receiver, idle_writer },
+        )
     }
 
     /// Waits for room. The frame is dropped if the connection has ended.
@@ -143,11 +154,11 @@ impl Outbox {
         space.is_ok_and(|space| self.queue(frame, space))
     }
 
-    /// Writes a small frame on this thread, if it has the connection to itself. It never blocks.
+    /// Writes a small frame on this thread, if nothing else is queued or being written. It never blocks.
     pub fn try_write(&self, frame: &Frame) -> bool {
-        let Some(mut idle) = self.shortcut.writer.try_lock() else { return false };
+        let Some(mut idle) = self.idle_writer.writer.try_lock() else { return false };
         let fits = |writer: &&mut Writer| writer.buffer().len() + frame.0.len() < WRITER_BYTES;
-        let Some(writer) = idle.as_mut().filter(fits).filter(|_| self.shortcut.queued.load(SeqCst) == 0)
+        let Some(writer) = idle.as_mut().filter(fits).filter(|_| self.idle_writer.queued.load(SeqCst) == 0)
         else {
             return false;
         };
@@ -159,36 +170,36 @@ impl Outbox {
         );
         SENT_BYTES.fetch_add(frame.0.len() as u64, Relaxed);
         if !matches!(writer.poll_flush(&mut context), Poll::Ready(Ok(()))) {
-            self.shortcut.needs_flush.notify_one();
+            self.idle_writer.needs_flush.notify_one();
         }
         true
     }
 
     fn queue(&self, frame: Frame, space: OwnedSemaphorePermit) -> bool {
-        self.shortcut.queued.fetch_add(1, SeqCst);
+        self.idle_writer.queued.fetch_add(1, SeqCst);
         self.frames.send((frame, space)).is_ok()
     }
 }
 
-impl Drain {
+impl OutboxWriter {
     /// Frames that are queued together share a TLS record and a system call.
     pub async fn write_to(mut self, stream: impl AsyncWrite + Send + Unpin + 'static) -> io::Result<()> {
         let mut writer: Writer = BufWriter::with_capacity(WRITER_BYTES, Box::new(stream));
         loop {
-            *self.shortcut.writer.lock() = Some(writer);
+            *self.idle_writer.writer.lock() = Some(writer);
             let mut next = tokio::select! {
                 biased;
                 next = self.frames.recv() => match next {
                     None => return Ok(()),
                     next => next,
                 },
-                () = self.shortcut.needs_flush.notified() => None,
+                () = self.idle_writer.needs_flush.notified() => None,
             };
-            writer = self.shortcut.writer.lock().take().expect("only the drain takes it");
+            writer = self.idle_writer.writer.lock().take().expect("only this task takes the writer");
             while let Some((frame, _space)) = next {
                 writer.write_all(&frame.0).await?;
                 SENT_BYTES.fetch_add(frame.0.len() as u64, Relaxed);
-                self.shortcut.queued.fetch_sub(1, SeqCst);
+                self.idle_writer.queued.fetch_sub(1, SeqCst);
                 next = self.frames.try_recv().ok();
             }
             writer.flush().await?;
@@ -196,9 +207,9 @@ impl Drain {
     }
 }
 
-impl Drop for Drain {
+impl Drop for OutboxWriter {
     /// The socket must close with its connection, though outboxes live on.
     fn drop(&mut self) {
-        self.shortcut.writer.lock().take();
+        self.idle_writer.writer.lock().take();
     }
 }

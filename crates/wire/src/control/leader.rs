@@ -1,4 +1,4 @@
-//! Finds the one server among several that answers, and sticks to it.
+//! Finds the leader among a service's servers, and keeps calling it until it fails.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use tokio::time::{sleep, timeout};
 use super::{Caller, Service};
 use crate::{Endpoint, Error, runtime};
 
-/// How long a turn waits for a connection to open. A frozen server accepts and then says nothing; a slow
-/// handshake goes on in the background, and is ready at a later turn.
+/// How long an attempt waits for a connection to open. A frozen server accepts and then says nothing. A slow handshake
+/// continues in the background, and is ready for a later attempt.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(40);
 
@@ -29,13 +29,14 @@ impl<S> Clone for LeaderClient<S> {
 }
 
 impl<S: Service> LeaderClient<S> {
+    /// Does not connect yet. The servers are first tried in the order given.
     pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
         let leader = Self { endpoint: endpoint.clone(), candidates: Arc::default() };
         leader.set_addresses(addresses);
         leader
     }
 
-    /// Servers that stay keep their connections and their turn.
+    /// Replaces the list of servers. Those that stay keep their connections and their order.
     pub fn set_addresses(&self, addresses: &[SocketAddr]) {
         let mut candidates = self.candidates.lock();
         candidates.retain(|caller| addresses.contains(&caller.address()));
@@ -46,7 +47,7 @@ impl<S: Service> LeaderClient<S> {
         }
     }
 
-    /// Connects to every server ahead of need. Otherwise a new leader begins with a handshake for each client.
+    /// Connects to every server in advance. Otherwise a new leader would begin with a handshake for each client.
     pub fn dial_all(&self) {
         self.candidates.lock().iter().for_each(Caller::dial);
     }
@@ -57,7 +58,7 @@ impl<S: Service> LeaderClient<S> {
         known.unwrap_or_else(|| Caller::new(&self.endpoint, address))
     }
 
-    /// The presumed leader comes first.
+    /// All the servers, the presumed leader first.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.candidates.lock().iter().map(Caller::address).collect()
     }
@@ -102,9 +103,9 @@ impl<S: Service> LeaderClient<S> {
         runtime().block_on(self.call(request, attempt, deadline))
     }
 
-    /// Gives each server one turn, and sends those that fail to the back. The error is permanent only if every server's was.
+    /// Tries each server once, and moves those that fail to the back. The error is permanent only if every server's was.
     ///
-    /// For callers that come in thousands and can wait: asking again at once would mob a standby as it takes over.
+    /// For callers that come in thousands and can wait: asking again at once would overload a standby as it takes over.
     pub async fn round(
         &self,
         request: &S::Request,
@@ -123,11 +124,11 @@ impl<S: Service> LeaderClient<S> {
             }
             self.candidates.lock().sort_by_key(|other| other.address() == caller.address());
         }
-        let most_hopeful = errors.into_iter().min_by_key(|error| match error {
+        let least_severe = errors.into_iter().min_by_key(|error| match error {
             Error::NoLeader { .. } => 0,
             error => 1 + u8::from(error.is_permanent()),
         });
-        Err(most_hopeful.unwrap_or_else(|| self.no_leader()))
+        Err(least_severe.unwrap_or_else(|| self.no_leader()))
     }
 
     async fn ask(

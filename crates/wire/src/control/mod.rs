@@ -35,7 +35,9 @@ pub trait Service: Send + Sync + 'static {
     /// [`Caller`] of their own.
     const MAX_FRAME_BYTES: usize = 1 << 20;
 
+    /// What a caller sends in a call.
     type Request: Serialize + DeserializeOwned + Send + Sync + 'static;
+    /// What the handler answers.
     type Response: Serialize + DeserializeOwned + Send + 'static;
     /// Sent one way, with no answer. `()` for a service that has none.
     type Message: Serialize + DeserializeOwned + Send + 'static;

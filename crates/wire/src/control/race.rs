@@ -1,7 +1,7 @@
-//! Reaches a service's leader when a late answer is worth much more than none.
+//! Hedged calls to a service's leader, for requests such as heartbeats, where a late answer is better than none.
 //!
-//! No attempt is given up for being slow: others are made beside it. There are two connections to each server,
-//! because one that is losing packets holds back all that follows them.
+//! A slow attempt is not abandoned: further attempts run beside it. There are two connections to each server, because
+//! on a TCP connection a lost packet delays everything behind it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,36 +16,39 @@ use crate::{Endpoint, Error};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(60);
 
+/// Calls a service's leader, and tries all its servers in parallel when the first attempt is late.
 pub struct HedgedCaller<S> {
-    /// The last winner comes first.
-    runners: Vec<Caller<S>>,
+    /// The connection that answered last time comes first.
+    callers: Vec<Caller<S>>,
 }
 
 impl<S: Service> HedgedCaller<S> {
+    /// Starts to open two connections to each address.
     pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
-        let runners = addresses.iter().chain(addresses).map(|&address| Caller::new(endpoint, address));
-        Self { runners: runners.inspect(Caller::dial).collect() }
+        let callers = addresses.iter().chain(addresses).map(|&address| Caller::new(endpoint, address));
+        Self { callers: callers.inspect(Caller::dial).collect() }
     }
 
-    /// Asks the last winner, and all the others too once it has failed or had its `head_start`. Returns the first
-    /// response from a leader, and when its request was sent. The request may be handled more than once.
+    /// Asks on the connection that answered last time, and on all the others once that attempt has failed or
+    /// `head_start` has passed. Returns the first response from a leader, and when its request was sent. The request
+    /// may be handled more than once.
     pub async fn call(
         &mut self,
         request: &S::Request,
         head_start: Duration,
         limit: Duration,
     ) -> Result<(S::Response, Moment), Error> {
-        if self.runners.is_empty() {
+        if self.callers.is_empty() {
             return Err(self.no_leader());
         }
         let (deadline, has_failed) = (Instant::now() + limit, SetOnce::new());
-        let run = async |place: usize| {
-            if place > 0 {
+        let run = async |index: usize| {
+            if index > 0 {
                 let _ = timeout(head_start, has_failed.wait()).await;
             }
             loop {
-                let error = match self.ask(&self.runners[place], request, deadline).await {
-                    Ok(answer) => return Ok((place, answer)),
+                let error = match self.ask(&self.callers[index], request, deadline).await {
+                    Ok(answer) => return Ok((index, answer)),
                     Err(error) => error,
                 };
                 let _ = has_failed.set(());
@@ -55,9 +58,9 @@ impl<S: Service> HedgedCaller<S> {
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         };
-        // It gives the error that comes last, which is therefore permanent only if every server's was.
-        let (winner, answer) = select_ok((0..self.runners.len()).map(|place| Box::pin(run(place)))).await?.0;
-        self.runners.swap(0, winner);
+        // `select_ok` gives the error that comes last, which is therefore permanent only if every server's was.
+        let (winner, answer) = select_ok((0..self.callers.len()).map(|index| Box::pin(run(index)))).await?.0;
+        self.callers.swap(0, winner);
         Ok(answer)
     }
 
@@ -75,7 +78,7 @@ impl<S: Service> HedgedCaller<S> {
     }
 
     fn no_leader(&self) -> Error {
-        let mut addresses: Vec<_> = self.runners.iter().map(Caller::address).collect();
+        let mut addresses: Vec<_> = self.callers.iter().map(Caller::address).collect();
         addresses.sort();
         addresses.dedup();
         Error::NoLeader { addresses }

@@ -38,9 +38,10 @@ pub struct Authority {
 pub struct EtcdAuthority(Authority);
 
 impl Authority {
+    /// The lifetime of credentials, unless the operator gives another.
     pub const DEFAULT_DAYS: u32 = 365;
 
-    /// Founds a cluster in `directory`, with a year's credentials for each role.
+    /// Creates a cluster in `directory`, with a year's credentials for each role.
     pub fn create_cluster(directory: &Path) -> Result<Self> {
         let authority = Self::create(directory, None)?;
         let expiry = Expiry::after(DAY * Self::DEFAULT_DAYS);
@@ -48,7 +49,8 @@ impl Authority {
         Ok(authority)
     }
 
-    /// For a new cluster, or in place of an existing one's. Neither authority's holders accept the other's.
+    /// Creates an authority for a new cluster, or a replacement for an existing cluster's. Credentials from the old and
+    /// the new authority do not accept each other.
     pub fn create(directory: &Path, cluster: Option<ClusterId>) -> Result<Self> {
         let mut paths =
             Role::ALL.map(|role| role.file_in(directory)).into_iter().chain([file(directory, OURS)]);
@@ -58,17 +60,19 @@ impl Authority {
         Self::new(OURS, cluster.unwrap_or_else(|| ClusterId(rand::random()))).save(directory, OURS)
     }
 
+    /// Loads the authority in `directory`, with its list of revocations.
     pub fn open(directory: &Path) -> Result<Self> {
         let (authority, path) = (Self::load(directory, OURS)?, directory.join(REVOKED_FILE));
         let list = if path.exists() { read(&path)? } else { Vec::new() };
         Ok(Self { revoked: revoked_in(&list).map_err(invalid(&path))?, ..authority })
     }
 
+    /// The cluster for which it signs.
     pub fn cluster(&self) -> ClusterId {
         self.cluster
     }
 
-    /// Replaces the file at `path` in one step.
+    /// Issues credentials, and replaces the file at `path` with them atomically.
     pub fn issue(&self, role: Role, expiry: Expiry, path: &Path) -> Result<()> {
         write_secret(path, &self.credentials(role, Scope::UNLIMITED, expiry))
     }
@@ -78,7 +82,7 @@ impl Authority {
         write_secret(path, &self.credentials(Role::Client, scope, expiry))
     }
 
-    /// Servers refuse them once they have credentials that were issued after this.
+    /// Adds credentials to the list of revocations. A server refuses them only once its own file has been issued again.
     pub fn revoke(&mut self, directory: &Path, ids: &[CredentialsId]) -> Result<()> {
         self.revoked.extend(ids);
         write_secret(&directory.join(REVOKED_FILE), &self.revocations())
@@ -105,7 +109,7 @@ impl Authority {
         let mut params = describe(&role.name_in(self.cluster), role == Role::Server, expiry);
         let uris = scope.uris().into_iter().map(|uri| rcgen::SanType::URI(uri.try_into().expect("ASCII")));
         params.subject_alt_names.extend(uris);
-        // They come first, so that a file that was cut short cannot be taken up without them.
+        // They come first, so that a file that was truncated cannot be loaded without them.
         let revocations = if role == Role::Server { self.revocations() } else { String::new() };
         revocations + &self.file_for(params)
     }
@@ -200,11 +204,11 @@ fn write_secret(path: &Path, pem: &str) -> Result<()> {
     let write = || -> io::Result<()> {
         let directory = std::path::absolute(path)?.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned();
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        let draft = directory.join(format!(".{:x}.new", rand::random::<u64>()));
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let temporary = directory.join(format!(".{:x}.new", rand::random::<u64>()));
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&temporary)?;
         file.write_all(pem.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
+        fs::rename(temporary, path)?;
         File::open(directory)?.sync_all()
     };
     write().map_err(|cause| CredentialsError::Io { path: path.into(), cause })

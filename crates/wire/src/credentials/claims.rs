@@ -15,11 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{CredentialsError, Scope};
 
+/// The unit in which the lifetime of credentials is given.
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 const SECOND: Duration = Duration::from_secs(1);
 /// Warnings begin this long before an expiry.
-const NOTICE: Duration = DAY.saturating_mul(30);
+const WARNING_PERIOD: Duration = DAY.saturating_mul(30);
 
+/// What the holder of a certificate may do in its cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// An operator: may change the cluster.
@@ -31,6 +33,7 @@ pub enum Role {
 }
 
 impl Role {
+    /// Every role, in order.
     pub const ALL: [Self; 3] = [Self::Admin, Self::Server, Self::Client];
 
     /// This role's file in an authority's directory: `admin.pem`, `server.pem`, `client.pem`.
@@ -62,14 +65,18 @@ impl FromStr for Role {
     }
 }
 
-/// They count only once the certificate has been verified.
+/// What a certificate states about its holder. Trust it only once the certificate has been verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claims {
+    /// What the holder may do.
     pub role: Role,
+    /// The cluster whose authority issued the certificate.
     pub cluster: ClusterId,
+    /// When the certificate stops being accepted.
     pub expiry: Expiry,
-    /// Only a client's is ever limited.
+    /// The volumes that the holder may use. Only a client's scope is ever limited.
     pub scope: Scope,
+    /// Identifies the certificate, for revocation.
     pub id: CredentialsId,
 }
 
@@ -120,11 +127,12 @@ pub(super) fn named(certificate: &CertificateDer<'_>) -> Option<(String, Cluster
 pub struct Expiry(pub(super) time::OffsetDateTime);
 
 impl Expiry {
+    /// The expiry of a certificate that is issued now.
     pub fn after(lifetime: Duration) -> Self {
         Self(time::OffsetDateTime::from(SystemTime::now() + lifetime - SECOND).truncate_to_second())
     }
 
-    /// Of the first certificate in a PEM file, whoever issued it.
+    /// The expiry of the first certificate in a PEM file, whoever issued it.
     pub fn in_file(path: &Path) -> Result<Self, CredentialsError> {
         let certificate = CertificateDer::from_pem_slice(&super::read(path)?).ok();
         let expiry = certificate.and_then(|certificate| Self::of(&certificate));
@@ -143,18 +151,19 @@ impl Expiry {
         time::OffsetDateTime::from_unix_timestamp(not_after.as_secs().try_into().ok()?).ok().map(Self)
     }
 
-    /// A certificate is accepted until the end of the second that it names.
+    /// The time until the expiry. A certificate is accepted until the end of the second that it names.
     pub fn left(self) -> Duration {
         (SystemTime::from(self.0) + SECOND).duration_since(SystemTime::now()).unwrap_or_default()
     }
 
+    /// Whether the certificate has expired, by this machine's clock.
     pub fn has_passed(self) -> bool {
         self.left().is_zero()
     }
 
     /// Whether it is time to renew, or past it.
     pub fn is_near(self) -> bool {
-        self.left() < NOTICE
+        self.left() < WARNING_PERIOD
     }
 }
 

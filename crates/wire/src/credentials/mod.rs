@@ -1,7 +1,7 @@
 //! Who a node is.
 //!
 //! A cluster has an [`Authority`] of its own, which signs certificates for roles. A credentials file is PEM:
-//! the authority's certificate, the holder's, and the holder's key. A process follows its file, and opens new
+//! the authority's certificate, the holder's, and the holder's key. A process watches its file, and opens new
 //! connections with what it holds now, as long as that is for the same role, scope and cluster.
 //!
 //! A server's file begins with a line for each client or admin that has been revoked. So a revocation travels as a
@@ -39,22 +39,51 @@ const REVOKED: &str = "revoked ";
 pub const RENEW: &str =
     "issue new ones with `catena credentials` and replace the file, which needs no restart";
 
+/// Why a credentials file, or an authority's directory, cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
+    /// The file cannot be read or written.
     #[error("cannot use the credentials at {path}: {cause}; check the path, and that this user may use it")]
-    Io { path: PathBuf, cause: io::Error },
+    Io {
+        /// The file concerned.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// Creating an authority would overwrite this file.
     #[error(
         "{0} already exists; to renew credentials use `catena credentials issue`, or choose another directory"
     )]
     Exists(PathBuf),
+    /// This directory holds no authority.
     #[error("{0} holds no authority.pem; name the directory that `catena credentials create` wrote")]
     NoAuthority(PathBuf),
+    /// The certificate has expired, by this machine's clock.
     #[error("the credentials at {path} expired at {expiry}; if this machine's clock is right, {RENEW}")]
-    Expired { path: PathBuf, expiry: Expiry },
+    Expired {
+        /// The file concerned.
+        path: PathBuf,
+        /// When it expired.
+        expiry: Expiry,
+    },
+    /// The file is damaged, or is not a credentials file.
     #[error("{path} does not hold Catena credentials ({reason}); copy it again from where it was issued")]
-    Invalid { path: PathBuf, reason: String },
+    Invalid {
+        /// The file concerned.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A running process's file was replaced by one for another role, cluster or scope.
     #[error("{path} is now for {found}, but this process is {wanted}; put the right file there")]
-    Another { path: PathBuf, found: String, wanted: String },
+    Another {
+        /// The file concerned.
+        path: PathBuf,
+        /// What the new file is for.
+        found: String,
+        /// What the process is running as.
+        wanted: String,
+    },
 }
 
 /// One role's proof of belonging to one cluster. Cheap to clone.
@@ -71,7 +100,7 @@ pub(crate) struct Keys {
 }
 
 impl Credentials {
-    /// Founds a cluster that exists only in memory: the admin's, the servers' and the clients' credentials.
+    /// Creates a cluster that exists only in memory: the admin's, the servers' and the clients' credentials.
     pub fn ephemeral() -> [Self; 3] {
         let (authority, expiry) = (Authority::ephemeral(), Expiry::after(DAY * Authority::DEFAULT_DAYS));
         Role::ALL.map(|role| {
@@ -81,7 +110,7 @@ impl Credentials {
         })
     }
 
-    /// Reads the file, and goes on following it.
+    /// Reads the file, and starts a thread that reloads it whenever it changes.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
         let pem = read(path)?;
         let credentials = Self::from(Keys::in_file(path, &pem)?);
@@ -91,20 +120,24 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// What the current certificate states.
     pub fn claims(&self) -> Claims {
         self.0.read().claims
     }
 
+    /// The cluster that the credentials belong to.
     pub fn cluster(&self) -> ClusterId {
         self.claims().cluster
     }
 
+    /// The role that they grant.
     pub fn role(&self) -> Role {
         self.claims().role
     }
 
-    /// A client or an admin cannot outstay its credentials by keeping a connection open. Servers can: those that
-    /// have renewed still use their old connections, and must not all lose them in one instant.
+    /// Whether a peer may keep its connection. A client or an admin may not once its credentials have expired or been
+    /// revoked. A server may: servers that have renewed still use their old connections, and must not all lose them at
+    /// once.
     pub(crate) fn accepts(&self, peer: &Peer) -> bool {
         peer.role == Role::Server || !(peer.expiry.has_passed() || self.0.read().revoked.contains(&peer.id))
     }
@@ -192,7 +225,8 @@ fn invalid(path: &Path) -> impl FnOnce(Box<dyn std::error::Error>) -> Credential
 }
 
 /// Prefers AES-128, the cheapest cipher for bulk data. Every new lane makes a handshake, and the default key
-/// exchange, P-384, would be most of its cost. A listener that merely knows it insists on it, in an extra round trip.
+/// exchange, P-384, would be most of its cost. It is removed altogether, because a listener that supports it
+/// insists on it, in an extra round trip.
 fn provider() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();

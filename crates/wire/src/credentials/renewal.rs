@@ -1,4 +1,5 @@
-//! Follows a credentials file, so that renewing is replacing it. Reading can block, so a thread does it.
+//! Reloads a credentials file when it changes, so that an operator renews credentials by replacing the file.
+//! Reading can block, so it has a thread of its own.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -8,32 +9,36 @@ use parking_lot::RwLock;
 
 use super::{CredentialsError, Expiry, Keys, RENEW, read};
 
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-const ALARM_INTERVAL: Duration = Duration::from_secs(60);
+const EXPIRED_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Ends once nobody holds the keys.
+/// Starts the thread, which ends when the credentials are dropped.
 pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Keys>>>) -> std::io::Result<()> {
     let run = move || {
-        let mut reminder = ExpiryWarner::new(path.clone());
+        let mut warner = ExpiryWarner::new(path.clone());
         loop {
-            std::thread::sleep(LOOK_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL);
             let Some(keys) = keys.upgrade() else { return };
             if let Some(pem) = read(&path).ok().filter(|pem| *pem != seen) {
-                match adopt(&path, &pem, &keys) {
+                match replace_keys(&path, &pem, &keys) {
                     Ok(expiry) => tracing::info!(path = %path.display(), %expiry, "renewed the credentials"),
                     Err(error) => tracing::error!("keeping the old credentials: {error}"),
                 }
                 seen = pem;
             }
             let expiry = keys.read().claims.expiry;
-            reminder.remind(expiry);
+            warner.remind(expiry);
         }
     };
     std::thread::Builder::new().name("credentials".into()).spawn(run).map(drop)
 }
 
-pub(super) fn adopt(path: &Path, pem: &[u8], keys: &RwLock<Arc<Keys>>) -> Result<Expiry, CredentialsError> {
+pub(super) fn replace_keys(
+    path: &Path,
+    pem: &[u8],
+    keys: &RwLock<Arc<Keys>>,
+) -> Result<Expiry, CredentialsError> {
     let (old, new) = (keys.read().claims, Keys::in_file(path, pem)?);
     let claims = new.claims;
     if (claims.role, claims.cluster) != (old.role, old.cluster) {
@@ -55,12 +60,14 @@ pub struct ExpiryWarner {
 }
 
 impl ExpiryWarner {
+    /// `path` names the certificate in the warnings.
     pub fn new(path: PathBuf) -> Self {
         Self { path, last: None }
     }
 
+    /// Logs a warning if one is due: every six hours before the expiry, and every minute after it.
     pub fn remind(&mut self, expiry: Expiry) {
-        let interval = if expiry.has_passed() { ALARM_INTERVAL } else { WARNING_INTERVAL };
+        let interval = if expiry.has_passed() { EXPIRED_WARNING_INTERVAL } else { WARNING_INTERVAL };
         if !expiry.is_near() || self.last.is_some_and(|last| last.elapsed() < interval) {
             return;
         }

@@ -10,40 +10,49 @@ const MAX_LISTED: usize = 32;
 const READ: &str = "catena:read:";
 const WRITE: &str = "catena:write:";
 
+/// The volumes that a client's credentials let it use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scope {
-    /// Besides those that it may write.
+    /// The volumes that it may read, besides those that it may write.
     pub read: Volumes,
+    /// The volumes that it may read and write.
     pub write: Volumes,
 }
 
-/// A list has a fixed size, so that a connection's identity can be copied to each request.
+/// A set of volumes. It has a fixed size, so that a connection's identity can be copied to each request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Volumes {
+    /// Every volume, including those that are added later.
     All,
-    /// So many from the start of the array.
+    /// A count, and an array that starts with that many volume numbers.
     Listed(u8, [u16; MAX_LISTED]),
 }
 
 impl Scope {
+    /// Every volume may be read and written.
     pub const UNLIMITED: Self = Self { read: Volumes::All, write: Volumes::All };
 
+    /// Whether the volume is listed for reading or for writing.
     pub fn may_read(&self, volume: VolumeId) -> bool {
         self.read.contains(volume) || self.may_write(volume)
     }
 
+    /// Whether no volume is hidden from the holder.
     pub fn may_read_everything(&self) -> bool {
         self.read == Volumes::All || self.write == Volumes::All
     }
 
+    /// Whether the volume is listed for writing.
     pub fn may_write(&self, volume: VolumeId) -> bool {
         self.write.contains(volume)
     }
 
+    /// Whether there is any volume that the holder may not write.
     pub fn is_limited(&self) -> bool {
         self.write != Volumes::All
     }
 
+    /// Whether the holder may write no volume at all.
     pub fn is_read_only(&self) -> bool {
         self.write == Volumes::NONE
     }
@@ -56,7 +65,7 @@ impl Scope {
         }
     }
 
-    /// Nothing, unless they are just what [`Self::uris`] gives.
+    /// The inverse of [`Self::uris`]. `None` for any other names.
     pub(super) fn from_uris(uris: &[&str]) -> Option<Self> {
         match uris {
             [] => Some(Self::UNLIMITED),
@@ -76,6 +85,7 @@ impl fmt::Display for Scope {
 }
 
 impl Volumes {
+    /// The empty set.
     pub const NONE: Self = Self::Listed(0, [0; MAX_LISTED]);
 
     fn contains(&self, volume: VolumeId) -> bool {

@@ -60,9 +60,9 @@ fn only_valid_credentials_for_the_same_role_and_cluster_replace_those_in_use() {
         &pem(&Authority::ephemeral(), Role::Client, DAY * 90),
         &pem(&authority, Role::Client, Duration::ZERO),
     ] {
-        assert!(renewal::adopt(path, wrong.as_bytes(), &credentials.0).is_err());
+        assert!(renewal::replace_keys(path, wrong.as_bytes(), &credentials.0).is_err());
         assert!(credentials.claims().expiry.is_near() && !credentials.claims().expiry.has_passed());
     }
-    renewal::adopt(path, good.as_bytes(), &credentials.0).unwrap();
+    renewal::replace_keys(path, good.as_bytes(), &credentials.0).unwrap();
     assert!(!credentials.claims().expiry.is_near());
 }

@@ -34,12 +34,12 @@ impl Default for Interfaces {
 impl Interfaces {
     /// Takes the extra addresses from a handshake, and returns whether they differ from those known.
     pub fn learn(&mut self, ips: &[IpAddr], now: Instant) -> bool {
-        let is_news = !self.extras.iter().map(|extra| &extra.ip).eq(ips);
-        if is_news {
+        let has_changed = !self.extras.iter().map(|extra| &extra.ip).eq(ips);
+        if has_changed {
             self.extras =
                 ips.iter().map(|&ip| Extra { ip, paused_until: now, next_pause: FIRST_PAUSE }).collect();
         }
-        is_news
+        has_changed
     }
 
     /// The index and address of the extra interface for the next lane, or `None` for the main interface.
@@ -50,8 +50,8 @@ impl Interfaces {
         usable.nth(position).map(|(index, extra)| (index, extra.ip))
     }
 
-    /// Notes how an attempt to open a lane to `ip` ended.
-    pub fn note(&mut self, ip: IpAddr, has_connected: bool, now: Instant) {
+    /// Records how an attempt to open a lane to `ip` ended.
+    pub fn record_attempt(&mut self, ip: IpAddr, has_connected: bool, now: Instant) {
         let Some(extra) = self.extras.iter_mut().find(|extra| extra.ip == ip) else { return };
         if has_connected {
             extra.next_pause = FIRST_PAUSE;
@@ -76,10 +76,10 @@ mod tests {
             [None, Some(ips[0]), Some(ips[1])].map(|ip| chosen.iter().filter(|&&it| it == ip).count())
         };
         assert_eq!(uses(&mut interfaces, now), [2, 2, 2]);
-        interfaces.note(ips[0], false, now);
+        interfaces.record_attempt(ips[0], false, now);
         assert_eq!(uses(&mut interfaces, now), [3, 0, 3]);
         assert_eq!(uses(&mut interfaces, now + FIRST_PAUSE), [2, 2, 2]);
-        interfaces.note(ips[0], false, now + FIRST_PAUSE);
+        interfaces.record_attempt(ips[0], false, now + FIRST_PAUSE);
         assert_eq!(uses(&mut interfaces, now + 2 * FIRST_PAUSE), [3, 0, 3]);
     }
 }

@@ -29,16 +29,16 @@ struct Pipes {
 }
 
 struct Pipe {
-    outlet: OwnedFd,
-    inlet: OwnedFd,
+    read_end: OwnedFd,
+    write_end: OwnedFd,
     sink: File,
 }
 
-/// As a non-blocking `write`. Nothing, if the caller must copy instead.
+/// As a non-blocking `write`. `None` if the caller must copy instead.
 pub fn try_send(socket: BorrowedFd<'_>, parts: &[IoSlice<'_>]) -> Option<io::Result<usize>> {
     let pipe = PIPES.lock().take(std::process::id())?;
     let lent = pipe.fill(parts).ok()?;
-    let sent = splice(&pipe.outlet, None, socket, None, lent, SpliceFlags::NONBLOCK);
+    let sent = splice(&pipe.read_end, None, socket, None, lent, SpliceFlags::NONBLOCK);
     if pipe.discard(lent - sent.unwrap_or(0)).is_ok() {
         PIPES.lock().idle.push(pipe);
     }
@@ -64,21 +64,21 @@ impl Pipes {
 
 impl Pipe {
     fn new() -> io::Result<Self> {
-        let (outlet, inlet) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-        fcntl_setpipe_size(&inlet, PIPE_BYTES)?;
-        Ok(Self { outlet, inlet, sink: File::options().write(true).open("/dev/null")? })
+        let (read_end, write_end) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+        fcntl_setpipe_size(&write_end, PIPE_BYTES)?;
+        Ok(Self { read_end, write_end, sink: File::options().write(true).open("/dev/null")? })
     }
 
     /// Takes as much as the pipe holds.
     fn fill(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         let parts: Vec<_> = parts.iter().map(|part| IoSliceRaw::from_slice(part)).collect();
         // SAFETY: at a pipe's writing end `vmsplice` only reads the memory, and it pins the pages itself.
-        Ok(unsafe { vmsplice(&self.inlet, &parts, SpliceFlags::NONBLOCK) }?)
+        Ok(unsafe { vmsplice(&self.write_end, &parts, SpliceFlags::NONBLOCK) }?)
     }
 
     fn discard(&self, mut bytes: usize) -> io::Result<()> {
         while bytes > 0 {
-            bytes -= splice(&self.outlet, None, &self.sink, None, bytes, SpliceFlags::NONBLOCK)?;
+            bytes -= splice(&self.read_end, None, &self.sink, None, bytes, SpliceFlags::NONBLOCK)?;
         }
         Ok(())
     }

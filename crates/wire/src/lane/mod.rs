@@ -29,12 +29,14 @@ use crate::error::malformed;
 use crate::handshake::Established;
 use crate::{Credentials, Error, Peer};
 
+/// The largest encoded header that a lane sends or accepts.
 pub const MAX_HEADER_BYTES: usize = 4 << 20;
 const LENGTH_BYTES: usize = 4;
 /// How long a waiting lane may outlast the revocation of its peer's credentials.
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The methods named `try_` never block. The others fail with `TimedOut` at the lane's deadline.
+/// A connection for bulk data, which carries one exchange at a time. The methods named `try_` never block. The others
+/// fail with `TimedOut` at the lane's deadline.
 ///
 /// To drive several lanes from one thread, poll their descriptors, but only after a `try_` method has
 /// made no progress: TLS may hold bytes that the socket no longer shows.
@@ -69,6 +71,7 @@ impl Lane {
         })
     }
 
+    /// The authenticated other end.
     pub fn peer(&self) -> Peer {
         *self.peer
     }
@@ -84,15 +87,17 @@ impl Lane {
         }
     }
 
+    /// Whether TLS stayed on after the handshake.
     pub fn is_encrypted(&self) -> bool {
         self.transport.is_encrypted()
     }
 
+    /// Sets the time at which the blocking methods fail with `TimedOut`.
     pub fn set_deadline(&mut self, deadline: Instant) {
         self.deadline = deadline;
     }
 
-    /// All that the peer's machine has received on this lane.
+    /// The bytes sent on this lane that the peer's kernel has acknowledged.
     pub fn acknowledged_bytes(&self) -> u64 {
         self.transport.tcp_info().tcpi_bytes_acked
     }
@@ -154,8 +159,8 @@ impl Lane {
         self.transport.try_flush()
     }
 
-    /// As [`Self::try_send`], but large bytes are not copied. They must stay as they are until the peer has
-    /// answered, and must come with checksums, which are what tells it if they did not.
+    /// As [`Self::try_send`], but large buffers are not copied. They must not change until the peer has answered, and
+    /// must be sent with checksums, so that the peer notices if they did.
     pub fn try_lend(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
         as_slices(bytes, |slices| self.try_lend_slices(slices))
     }
@@ -187,6 +192,7 @@ impl Lane {
         self.wait(PollFlags::OUT)
     }
 
+    /// Waits for the next header.
     pub fn receive<H: DeserializeOwned>(&mut self) -> io::Result<H> {
         loop {
             match self.try_receive()? {

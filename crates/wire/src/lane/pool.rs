@@ -19,12 +19,12 @@ use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Purpose};
 use crate::{Endpoint, Error, runtime};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// With hundreds of servers, a host that reads little would otherwise shake hands for most of its reads.
+/// With hundreds of servers, a host that reads little would otherwise need a handshake for most of its reads.
 const LAST_LANE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_IDLE_PER_SERVER: usize = 128;
 const MAX_HANDSHAKES_PER_SERVER: usize = 32;
 
-/// Clones share the lanes.
+/// A process's idle lanes to all servers, and the means to open more. Clones share the lanes.
 #[derive(Clone)]
 pub struct LanePool(Arc<Shared>);
 
@@ -51,6 +51,7 @@ impl Default for Lanes {
 }
 
 impl LanePool {
+    /// An empty pool. A background task closes the lanes that stay idle.
     pub fn new(endpoint: &Endpoint) -> Self {
         let shared = Arc::new(Shared { endpoint: endpoint.clone(), servers: Mutex::default() });
         runtime().spawn(close_idle_lanes(Arc::downgrade(&shared)));
@@ -67,10 +68,11 @@ impl LanePool {
         Ok(lane)
     }
 
+    /// The most recently used idle lane to a server, if any is still open. Never blocks.
     pub fn take_idle(&self, address: SocketAddr) -> Option<Lane> {
         loop {
             let (_, mut lane) = self.0.servers.lock().get_mut(&address)?.idle.pop_back()?;
-            // A server never speaks unasked, so there is something to read only if it closed the lane.
+            // A server sends nothing unasked, so there is something to read only if it closed the lane.
             if !lane.readable_within(Duration::ZERO) {
                 return Some(lane);
             }
@@ -101,12 +103,12 @@ impl LanePool {
         }
     }
 
-    /// Closes the idle lanes to a server that has stopped answering. They may be dead without knowing it.
+    /// Closes the idle lanes to a server that has stopped answering. They may be broken without showing an error.
     pub fn close_idle(&self, address: SocketAddr) {
         let _closed = self.0.servers.lock().get_mut(&address).map(|lanes| std::mem::take(&mut lanes.idle));
     }
 
-    /// Does not dial if nobody wants the lane by the time that its turn comes.
+    /// Waits for a handshake permit, then dials, unless nobody wants the lane any more.
     async fn dial(
         &self,
         address: SocketAddr,
@@ -129,9 +131,9 @@ impl LanePool {
             return Ok(established);
         }
         let main = handshake::dial(&self.0.endpoint, server, self.purpose()).await?;
-        // The first lane is often the only one, so it too must have its turn on the extra interfaces.
-        let is_news = self.with_interfaces(server, |known| known.learn(&main.extra_ips, Instant::now()));
-        Ok(if is_news { self.dial_extra_interface(server).await.unwrap_or(main) } else { main })
+        // The first lane is often the only one, so it too must be able to use an extra interface.
+        let has_changed = self.with_interfaces(server, |known| known.learn(&main.extra_ips, Instant::now()));
+        Ok(if has_changed { self.dial_extra_interface(server).await.unwrap_or(main) } else { main })
     }
 
     /// `None` if it is the main interface's turn, or if the extra one cannot be reached.
@@ -140,7 +142,7 @@ impl LanePool {
         let own = &self.0.endpoint;
         let endpoint = own.clone().with_source_ip(own.extra_ips.get(index).copied().or(own.source_ip));
         let outcome = handshake::dial(&endpoint, SocketAddr::new(ip, server.port()), self.purpose()).await;
-        self.with_interfaces(server, |known| known.note(ip, outcome.is_ok(), Instant::now()));
+        self.with_interfaces(server, |known| known.record_attempt(ip, outcome.is_ok(), Instant::now()));
         let mut established =
             outcome.inspect_err(|error| tracing::info!(%server, "avoiding an interface: {error}")).ok()?;
         crate::endpoint::close_when_silent(established.stream.get_ref().0);

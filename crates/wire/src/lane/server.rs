@@ -28,6 +28,7 @@ const IDLE_THREAD_LIFETIME: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Parked lanes are known by their descriptors, and none has this number.
 const STOP: u64 = u64::MAX;
 
+/// The serving side of lanes. It is called on a thread that has the lane to itself.
 pub trait LaneHandler: Send + Sync + 'static {
     /// Serves one request, from its first header to the end of its answer, and may block to do so. The
     /// lane's deadline is 30 s away. An error closes the lane. It must check the peer's role and scope itself.
@@ -36,8 +37,8 @@ pub trait LaneHandler: Send + Sync + 'static {
 
 /// Dropping it closes the parked lanes, and the others after their current request.
 pub struct LaneServer {
-    for_servers: Arc<Crew>,
-    for_others: Arc<Crew>,
+    for_servers: Arc<LaneThreads>,
+    for_others: Arc<LaneThreads>,
 }
 
 impl LaneServer {
@@ -47,17 +48,18 @@ impl LaneServer {
         max_threads: usize,
     ) -> io::Result<Self> {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let for_servers = Crew::new(handler.clone(), credentials.clone(), max_threads, descriptors / 8)?;
+        let for_servers =
+            LaneThreads::new(handler.clone(), credentials.clone(), max_threads, descriptors / 8)?;
         Ok(Self {
             for_servers,
-            for_others: Crew::new(handler, credentials.clone(), max_threads, descriptors / 2)?,
+            for_others: LaneThreads::new(handler, credentials.clone(), max_threads, descriptors / 2)?,
         })
     }
 
-    pub fn adopt(&self, lane: Lane) -> io::Result<()> {
-        let crew = if lane.peer().role == Role::Server { &self.for_servers } else { &self.for_others };
-        crew.park(lane)?;
-        crew.keep_one_waiting();
+    pub fn add(&self, lane: Lane) -> io::Result<()> {
+        let threads = if lane.peer().role == Role::Server { &self.for_servers } else { &self.for_others };
+        threads.park(lane)?;
+        threads.keep_one_waiting();
         Ok(())
     }
 }
@@ -69,7 +71,8 @@ impl Drop for LaneServer {
     }
 }
 
-struct Crew {
+/// The threads that serve one class of peer, and the lanes that are parked for them.
+struct LaneThreads {
     handler: Arc<dyn LaneHandler>,
     credentials: Credentials,
     max_threads: usize,
@@ -98,7 +101,7 @@ impl State {
     }
 }
 
-impl Crew {
+impl LaneThreads {
     fn new(
         handler: Arc<dyn LaneHandler>,
         credentials: Credentials,
@@ -145,8 +148,8 @@ impl Crew {
         state.threads += 1;
         state.waiting += 1;
         drop(state);
-        let crew = self.clone();
-        if let Err(error) = std::thread::Builder::new().name("lane".into()).spawn(move || crew.work()) {
+        let threads = self.clone();
+        if let Err(error) = std::thread::Builder::new().name("lane".into()).spawn(move || threads.work()) {
             tracing::warn!(%error, "cannot start a thread to serve lanes");
             let mut state = self.state.lock();
             state.threads -= 1;
@@ -166,7 +169,7 @@ impl Crew {
         }
     }
 
-    /// Waits for a parked lane to speak. Nothing, if this thread is no longer needed.
+    /// Waits for a request on a parked lane. `None` if this thread is no longer needed.
     fn next_lane(&self) -> Option<Lane> {
         loop {
             let mut events = [MaybeUninit::uninit()];
@@ -201,7 +204,7 @@ impl Crew {
         }
     }
 
-    /// With no thread to spare, lanes take turns in the order in which they spoke.
+    /// With no thread to spare, a lane is parked after each request, so that lanes are served in the order of arrival.
     fn can_linger(&self) -> bool {
         self.state.lock().waiting > 0
     }

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use catena_types::InodeId;
 use serde::{Deserialize, Serialize};
 
+/// The longest name of a directory entry.
 pub const MAX_NAME_BYTES: usize = 255;
+/// The longest target of a symbolic link.
 pub const MAX_TARGET_BYTES: usize = 4095;
 /// Entries' cookies start here, which leaves the lower ones for `.` and `..`.
 pub const FIRST_COOKIE: u64 = 3;
 
-/// Any bytes but `/` and zero.
+/// A name as the application gave it. A directory entry's name may have any bytes but `/` and zero.
 pub type Name = Vec<u8>;
 
 /// A subtree with a leader of its own. Volume 0 holds the root of the file system.
@@ -21,6 +23,7 @@ pub struct VolumeId(pub u16);
 impl VolumeId {
     const SHIFT: u32 = 48;
 
+    /// The volume that holds `inode`, which is in the top 16 bits of its identifier.
     pub const fn of(inode: InodeId) -> Self {
         Self((inode.0 >> Self::SHIFT) as u16)
     }
@@ -30,10 +33,12 @@ impl VolumeId {
         InodeId((self.0 as u64) << Self::SHIFT | number)
     }
 
+    /// The highest identifier in the volume's range.
     pub const fn last_inode(self) -> InodeId {
         self.inode((1 << Self::SHIFT) - 1)
     }
 
+    /// The volume's root directory.
     pub const fn root(self) -> InodeId {
         self.inode(1)
     }
@@ -48,25 +53,36 @@ impl VolumeId {
 /// Wall-clock time. It is shown to users, and nothing depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp {
+    /// Seconds since the Unix epoch. Negative before 1970.
     pub seconds: i64,
+    /// The fraction of a second to add.
     pub nanoseconds: u32,
 }
 
 impl Timestamp {
+    /// Reads this machine's clock.
     pub fn now() -> Self {
         let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { seconds: since.as_secs() as i64, nanoseconds: since.subsec_nanos() }
     }
 }
 
+/// An inode's file type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
+    /// A regular file, the only kind that has chunks.
     File,
+    /// A directory.
     Directory,
+    /// A symbolic link.
     Symlink,
+    /// A named pipe. Its data stays within each host.
     Fifo,
+    /// The name of a Unix socket.
     Socket,
+    /// A character device node.
     CharacterDevice,
+    /// A block device node.
     BlockDevice,
 }
 
@@ -86,44 +102,58 @@ impl Kind {
         Self::MODE_BITS.iter().find(|pair| pair.0 == self).expect("every kind is listed").1
     }
 
+    /// The file type in an `st_mode`, if it is a known one.
     pub fn of_mode(mode: u32) -> Option<Self> {
         Self::MODE_BITS.iter().find(|pair| pair.1 == mode & libc::S_IFMT).map(|pair| pair.0)
     }
 }
 
+/// What meta records about an inode, other than its layout and the values of its extended attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
+    /// The inode's file type.
     pub kind: Kind,
     /// The low twelve bits of the mode.
     pub permissions: u16,
+    /// The owning user.
     pub uid: u32,
+    /// The owning group.
     pub gid: u32,
+    /// The number of hard links.
     pub links: u32,
+    /// The device number of a device node.
     pub device: u32,
+    /// The length in bytes.
     pub size: u64,
     /// The size less its holes, to the nearest chunk.
     pub allocated_bytes: u64,
     /// Zeros below this offset may be a *gap*: bytes that nobody wrote, because the file grew past them. Zeros from here
     /// on must be treated as data. Meta does not store it, so a new leader reports 0.
     pub gaps_end: u64,
-    /// Reads do not change it.
+    /// The access time. Reads do not change it.
     pub accessed: Timestamp,
+    /// When the contents last changed.
     pub modified: Timestamp,
+    /// When the contents or the attributes last changed.
     pub changed: Timestamp,
-    /// If false, there is no need to ask for any.
+    /// If false, the inode has no extended attributes, and the client need not ask for them.
     pub has_xattrs: bool,
 }
 
+/// Describes the inode that a `Create` makes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewInode {
+    /// The inode's file type.
     pub kind: Kind,
-    /// With the umask applied.
+    /// The low twelve bits of the mode, with the umask applied.
     pub permissions: u16,
+    /// The owning user.
     pub uid: u32,
-    /// A set-group-id parent overrides it.
+    /// The owning group, unless the parent has the set-group-ID bit.
     pub gid: u32,
+    /// The device number of a device node.
     pub device: u32,
-    /// For a symbolic link.
+    /// The target of a symbolic link.
     pub target: Option<Bytes>,
     /// For a regular file: grant `Owned` in the same reply. (A retry may come back without it.)
     pub wants_ownership: bool,
@@ -131,78 +161,108 @@ pub struct NewInode {
     pub renew_parent: bool,
 }
 
+/// A new value for one of an inode's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SetTime {
+    /// The time at which meta makes the change.
     Now,
+    /// A time that the caller chose.
     To(Timestamp),
 }
 
+/// What a `SetAttributes` changes. `None` leaves an attribute as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {
+    /// The low twelve bits of the mode.
     pub permissions: Option<u16>,
+    /// The owning user.
     pub uid: Option<u32>,
+    /// The owning group.
     pub gid: Option<u32>,
-    /// Also sets the modification time, unless that is given.
+    /// Truncates or extends the file. Also sets the modification time, unless that is given.
     pub size: Option<u64>,
     /// Leave a file that is already as long as `size` alone, as `fallocate` does.
     pub only_grow: bool,
+    /// The access time.
     pub accessed: Option<SetTime>,
+    /// The modification time.
     pub modified: Option<SetTime>,
 }
 
+/// What a rename does about an existing entry under the new name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RenameMode {
+    /// Replaces it, as plain `rename` does.
     Replace,
+    /// Fails, as with `RENAME_NOREPLACE`.
     NoReplace,
+    /// Swaps the two entries, as with `RENAME_EXCHANGE`. Both must exist.
     Exchange,
 }
 
+/// The condition under which an extended attribute is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum XattrMode {
+    /// Whether or not it exists.
     Any,
+    /// Only if it does not exist, as with `XATTR_CREATE`.
     Create,
+    /// Only if it exists, as with `XATTR_REPLACE`.
     Replace,
 }
 
+/// One name in a directory's [`Listing`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// The name, without any path.
     pub name: Name,
+    /// The inode that the name leads to.
     pub inode: InodeId,
+    /// The inode's file type.
     pub kind: Kind,
-    /// Stays the same for as long as the name exists, and is never reused in the directory.
+    /// The entry's position in the directory. Stays the same for as long as the name exists, and is never reused in the
+    /// directory.
     pub cookie: u64,
 }
 
+/// One page of a directory's entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     /// What `..` names; a volume's root names itself.
     pub parent: InodeId,
-    /// In the order of their cookies. Listing makes no holds.
+    /// The entries, in the order of their cookies. Listing makes no holds.
     pub entries: Vec<Entry>,
+    /// No entry follows these.
     pub is_last_page: bool,
     /// No entry of the directory has a higher cookie now, and every name that is added later will.
     pub newest_cookie: u64,
 }
 
+/// What a [`Lock`] asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockKind {
+    /// A shared lock.
     Read,
+    /// An exclusive lock.
     Write,
+    /// The removal of the owner's locks on the range.
     Unlock,
 }
 
-/// Locks are durable, and outlive leaders. A session that is silent past its lease loses those that
-/// another wants.
+/// An advisory lock on a range of a file. Locks are durable, and survive a change of leader. An expired session loses
+/// those of its locks that another client wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock {
-    /// `flock` and `fcntl` locks do not see each other.
+    /// True for `flock`, false for `fcntl`. The two families do not conflict with each other.
     pub flock: bool,
     /// Tells apart the holders within one client.
     pub owner: u64,
+    /// Shared, exclusive, or an unlock.
     pub kind: LockKind,
+    /// The offset of the first byte.
     pub first: u64,
-    /// Inclusive.
+    /// The offset of the last byte, inclusive.
     pub last: u64,
-    /// Only reported.
+    /// The holder's process on its own host. It is only reported, by `F_GETLK`.
     pub pid: u32,
 }

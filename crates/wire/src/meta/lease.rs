@@ -11,8 +11,8 @@ use super::Attributes;
 /// A directory's `Cached` lease ends this long after the call that got it was *sent*, so that a dead client
 /// cannot hold up creates.
 pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
-/// A client releases a shared lease that it has not used for this long (`SharedWrite`: not written under).
-/// That is how a file drifts back to being cached or owned.
+/// A client releases a shared lease that it has not used for this long (for `SharedWrite`, not written under). The file
+/// can then be cached or owned again.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
 /// The most chunks that one `LeaseRange` may ask for.
 pub const MAX_LEASED_CHUNKS: u64 = 512;
@@ -26,6 +26,7 @@ pub struct Serial(pub u64);
 /// A right to an inode's contents, size and times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LeaseMode {
+    /// No right to the contents.
     #[default]
     None,
     /// Nobody writes: bytes, size, layout and modification time stay as they are. With names too, all the
@@ -55,15 +56,17 @@ impl LeaseMode {
     }
 }
 
-/// What a lookup needs. Meta adds names and `Cached` whenever they cost nobody anything, so one lookup
-/// usually serves the `stat`, the `open` and the reads that follow.
+/// What a lookup needs. Meta adds a names lease and `Cached` whenever that needs no recall, so one lookup usually
+/// serves the `stat`, the `open` and the reads that follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Want {
-    /// Never waits. The size and times of a file that is owned may be behind.
+    /// Only the inode behind the name. It never waits, so the size and times of an owned file may be out of date.
     Name,
-    /// Exact attributes. Another owner is asked, not recalled; if the caller is the owner, it knows better.
+    /// Exact attributes. Meta asks another owner for the size, and does not recall its lease. If the caller is the
+    /// owner, its own values are newer than the reply's.
     Status,
-    /// A regular file's mode: `Cached`, `SharedRead`, or a write mode that the caller has already.
+    /// A lease mode that allows reading a regular file: `Cached`, `SharedRead`, or a write mode that the caller has
+    /// already.
     Read,
     /// `Owned`, or `SharedWrite` if the file is contended.
     Write,
@@ -76,41 +79,53 @@ pub enum Want {
 /// An inode as it was at `serial`, with the rights that are granted now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InodeInfo {
+    /// The inode that is described.
     pub inode: InodeId,
+    /// Orders this reply among the inode's other grants and recalls.
     pub serial: Serial,
+    /// What `stat` reports.
     pub attributes: Attributes,
     /// A symbolic link's target. It never changes.
     pub target: Option<Bytes>,
-    /// Grants names: the entry by which this call found or made the inode stays as it is, as do others
-    /// learnt under this right, and the permissions, owner, extended attributes and (but for a directory's)
-    /// link count. False leaves the right as it was.
+    /// Grants a names lease. The client may cache the entry by which this call found or made the inode, other entries
+    /// for it that it learns under the lease, and its permissions, owner, extended attributes and (except for a
+    /// directory) link count. False leaves the client's lease as it was.
     pub names: bool,
-    /// `None` leaves the mode as it was. A client that is already `Owned` at this epoch keeps its own size,
-    /// times and layout, which are newer.
+    /// The lease mode that is granted, with the file's layout. `None` leaves the mode as it was. A client that is
+    /// already `Owned` at this epoch keeps its own size, times and layout, which are newer.
     pub grant: Option<(LeaseMode, Layout)>,
     /// With a grant of `Owned`: the allocated size up to which the client may grow the file without asking.
     pub quota_grant: u64,
 }
 
+/// A request from meta to a client. It is delivered in the answer to a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
+    /// Meta wants leases back.
     Recall(Recall),
-    /// Someone wants an owned file's size. Answer with `ReportSize`, without flushing.
+    /// Another client wants the size of a file that this one owns. Answer with `ReportSize`, without flushing.
     QuerySize {
+        /// The inode concerned.
         inode: InodeId,
+        /// Orders this notice among the volume's grants and notices.
         serial: Serial,
     },
-    /// Someone needs the chunks from `first` up to `end`. Answer with a `Publish` of those that are leased. If none
-    /// is, ignore it: meta repeats a recall that overtook its grant.
+    /// Another client needs some chunks. Answer with a `Publish` of those that are leased. If none is, ignore the
+    /// notice: meta repeats a recall that overtook its grant.
     RecallRange {
+        /// The inode concerned.
         inode: InodeId,
+        /// Orders this notice among the volume's grants and notices.
         serial: Serial,
+        /// The index of the first chunk.
         first: u64,
+        /// The index after the last chunk.
         end: u64,
     },
 }
 
 impl Notice {
+    /// The notice's position among the volume's grants and notices.
     pub fn serial(&self) -> Serial {
         match self {
             Self::Recall(recall) => recall.serial,
@@ -119,16 +134,21 @@ impl Notice {
     }
 }
 
-/// Always answered with a [`Release`], even for an inode that the client does not know. Before it gives up
-/// a mode, a client lets writes in flight finish (with their `FinishWrite`), and an owner flushes and commits.
+/// Meta's request that a client give leases back. Always answered with a [`Release`], even for an inode that the client
+/// does not know. Before it gives up a mode, a client lets writes in flight finish (with their `FinishWrite`), and an
+/// owner flushes and commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recall {
+    /// The inode concerned.
     pub inode: InodeId,
+    /// Orders this notice among the volume's grants and notices.
     pub serial: Serial,
+    /// The names lease is recalled.
     pub names: bool,
+    /// The lease mode is recalled.
     pub mode: bool,
-    /// The last link is gone: forget the inode as soon as it is not in use, so that its space comes back.
-    /// So should a client that sees a link count of zero in a node.
+    /// The last link is gone. The client should forget the inode as soon as it is not in use, so that its space is
+    /// freed. It should do the same when an [`InodeInfo`] shows a link count of zero.
     pub unlinked: bool,
 }
 
@@ -137,10 +157,13 @@ pub struct Recall {
 /// Ownership is given up this way only in answer to a recall; otherwise by a `Commit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
+    /// The inode concerned.
     pub inode: InodeId,
-    /// The highest serial that the client has seen for the inode. Rights granted after it stand.
+    /// The highest serial that the client has seen for the inode. Rights granted later are not released.
     pub serial: Serial,
+    /// Gives up the names lease.
     pub names: bool,
+    /// Gives up the lease mode.
     pub mode: bool,
     /// Gives up both rights and the hold itself.
     pub forget: bool,
@@ -148,14 +171,17 @@ pub struct Release {
     pub abandon: bool,
 }
 
-/// One hold, as a client reclaims it.
+/// One hold, as a client presents it in a `Join` in order to keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    /// The inode concerned.
     pub inode: InodeId,
     /// The highest serial that the client has seen for the inode, so that an older release that is still
     /// being retried does not end what was granted after it.
     pub serial: Serial,
+    /// The client has the names lease.
     pub names: bool,
+    /// The client's lease mode.
     pub mode: LeaseMode,
     /// The client has a lock on the inode, and no call in flight that would drop it.
     pub locked: bool,

@@ -1,4 +1,4 @@
-//! The conversation between a client and the leader of a volume.
+//! The messages between a client and the leader of a volume.
 //!
 //! # Sessions
 //!
@@ -8,8 +8,9 @@
 //! its lease again *after* the bytes arrive.
 //!
 //! Any request may be answered with [`Error::Rejoin`]: there is a new leader, or the client was silent for
-//! too long. The client stops adopting nodes with a serial below that floor, drops its `Cached` leases on
-//! directories, *then* lists what it holds in a `Join`, and retries its calls. Others wait for that, so a
+//! too long. The client stops applying any [`InodeInfo`] with a serial below that floor, drops its `Cached` leases on
+//! directories, *then* lists what it holds in a `Join`, and retries its calls. Other clients wait for that
+//! `Join`, so a
 //! client whose poll is overdue looks for a new leader at once, even when it is idle.
 //!
 //! # Leases
@@ -22,8 +23,8 @@
 //!
 //! Replies and recalls overtake each other, so each has a [`Serial`]. A client keeps the highest that it
 //! has seen for each inode (after forgetting the inode, for as long as a call sent earlier is in flight).
-//! A node with a lower serial answers the call that asked, but grants nothing: ask again if a lease was
-//! needed. A node only adds rights; only a [`Release`] or a [`Commit`] gives them up.
+//! An `InodeInfo` with a lower serial answers the call that asked, but grants nothing: ask again if a lease was
+//! needed. An `InodeInfo` only adds rights; only a [`Release`] or a [`Commit`] gives them up.
 //!
 //! # Retries
 //!
@@ -32,7 +33,7 @@
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
 //!
 //! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable. The client keeps the record,
-//! and counts the call as in flight, until it hears that it is; meanwhile every `Join` lists it.
+//! and counts the call as in flight, until meta reports the record durable. Meanwhile every `Join` lists the record.
 //!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
 
@@ -58,16 +59,18 @@ use crate::manager::ServiceKind;
 use crate::storage;
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
+/// How long a client may rely on its leases after sending a poll or a join that succeeded.
 pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 /// A poll with nothing to report is answered after this long.
 pub const POLL_WAIT: Duration = Duration::from_millis(400);
-/// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
+/// Set in the [`ClientId`] of a mount. Meta limits mounts' sessions separately, so that other clients cannot use them
+/// all up.
 pub const MOUNT_BIT: u64 = 1 << 62;
-/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::OrderDirectAppend`].
+/// The longest record that [`Operation::Append`] takes. A longer one needs [`Operation::OrderDirectAppend`].
 pub const MAX_APPEND_BYTES: usize = 1 << 20;
-/// The most that [`Operation::OrderDirectAppend`] takes.
+/// The longest record that [`Operation::OrderDirectAppend`] takes.
 pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
-/// The most that one [`Operation::Reserve`] covers.
+/// The longest range that one [`Operation::Reserve`] covers.
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
 pub const MAX_PAGE_ITEMS: usize = 16_384;
@@ -100,48 +103,61 @@ impl Elected for Meta {
     }
 }
 
+/// What a meta server is asked over a control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Reply::Joined`].
+    /// Opens or resumes a session. Answered with [`Reply::Joined`].
     Join(Join),
-    /// Answered with [`Reply::Notices`].
+    /// Renews a session and waits for notices. Answered with [`Reply::Notices`].
     Poll(Poll),
+    /// Runs one file system [`Operation`] in a session.
     Call(Call),
-    /// Answered with [`Reply::Usage`]. Needs no session.
+    /// Asks how full the volume is. Answered with [`Reply::Usage`]. Needs no session.
     Usage,
     /// Names the files with a chunk on any of these chains. Answered with [`Reply::FilesOnChains`]. Needs no session.
     FilesOnChains {
+        /// The chains to search for.
         chains: Vec<ChainId>,
+        /// The previous reply's `next`, or `None` to start the search.
         after: Option<SearchCursor>,
     },
-    /// For admins. Answered with [`Reply::Usage`] once it is durable.
+    /// For admins. Changes the volume's quota. Answered with [`Reply::Usage`] once the change is durable.
     SetQuota(Vec<QuotaLimit>),
-    /// For admins. Reads the volume's log from this segment. Answered with [`Reply::Backup`].
+    /// For admins. Reads a page of the volume's log. Answered with [`Reply::Backup`].
     Backup {
+        /// The segment to start at, such as the previous page's [`BackupPage::next`].
         from: u64,
     },
     /// For admins. Lets the volume delete the chunks that were written after the backup that it came from.
     FinishRestore,
     /// For admins and servers. Searches for the names of these files. Answered with [`Reply::Paths`].
     Paths {
+        /// The files whose paths are wanted.
         inodes: Vec<InodeId>,
+        /// The previous reply's `next`, or `None` to start the search.
         after: Option<SearchCursor>,
     },
-    /// For admins. Answered with [`Reply::Layout`], and recalls nothing.
+    /// For admins. Asks where a file's chunks are, without recalling any lease. Answered with [`Reply::Layout`].
     Layout(InodeId),
-    /// Answered with [`Reply::CheckInAck`], by standbys too. Needs no session.
+    /// Tells the server which of the volume's meta servers the sender reaches. Answered with [`Reply::CheckInAck`], by
+    /// standbys too. Needs no session.
     CheckIn(CheckIn),
     /// Passes a write on to a chain's head, which the client cannot reach. Without a write, pings the head. Answered
     /// with [`Reply::Relayed`]. Needs no session.
     Relay {
+        /// The chain and the member to send to.
         route: storage::Route,
+        /// The write to pass on, or `None` for a ping.
         write: Option<RelayedWrite>,
     },
     /// Reads part of a chunk for a writer that cannot reach its chain. Answered with [`Reply::RelayedBytes`], or with
     /// [`Error::Damaged`] if the chunk is missing or corrupt. Needs no session.
     RelayRead {
+        /// The chain that stores the chunk.
         chain: ChainId,
+        /// The chunk to read.
         chunk: ChunkId,
+        /// The bytes wanted, as offsets in the chunk.
         range: Range<u32>,
     },
 }
@@ -149,42 +165,51 @@ pub enum Request {
 /// What a client would have sent to a storage server as [`storage::Request::Write`]. It must be a patch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayedWrite {
+    /// The chunk, and the change to make to it.
     pub write: Write,
+    /// One checksum for each part of `bytes` that lies in one block.
     pub checksums: Vec<u32>,
+    /// The patch's data.
     pub bytes: Bytes,
 }
 
+/// A meta server's answer to any [`Request`].
 pub type Response = Result<Reply, Error>;
 
 /// Opens or resumes a session. Safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
+    /// The session's identity.
     pub client: ClientId,
     /// The floor from [`Error::Rejoin`], or `None` for a session that has never been joined.
     pub floor: Option<Serial>,
     /// Every inode that the client has open, locked, or holds a right on.
     pub claims: Vec<Claim>,
-    /// Every record that the client keeps, each file's in the order of their serials.
+    /// All of the client's pending appends, each file's in the order of their serials.
     pub appends: Vec<PendingAppend>,
     /// False if another page follows. Polls and calls are refused until the last.
     pub is_last_page: bool,
 }
 
-/// A record that was [`Ordered`], and is not known to be durable.
+/// An appended record that meta has [`Ordered`], and that the client does not yet know to be durable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingAppend {
+    /// The file that the record was appended to.
     pub inode: InodeId,
-    /// Of the call that brought it.
+    /// The [`Call::sequence`] of the call that sent the record.
     pub sequence: u64,
+    /// The record's [`Ordered::serial`].
     pub serial: Serial,
+    /// The record's data. Empty for a direct append.
     pub bytes: Bytes,
-    /// Set, and `bytes` empty, for a record of [`Operation::OrderDirectAppend`].
+    /// The record's length, if it was sent by [`Operation::OrderDirectAppend`].
     pub direct_length: Option<u64>,
 }
 
+/// The answer to a [`Join`]: what the session has kept, and what it has lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joined {
-    /// Goes into every poll and call.
+    /// Identifies this join. The client repeats it in every poll and call.
     pub join_serial: Serial,
     /// The session was silent past its lease. Every right to names and every `Cached` or `SharedRead`
     /// lease is void, with all that was cached under it. Holds, write leases and locks stand unless `lost`.
@@ -193,144 +218,208 @@ pub struct Joined {
     /// right on them is void. Buffered writes are lost and descriptors give `EIO`, unless a `Commit` in flight
     /// gave the lease up: its retry then succeeds.
     pub lost: Vec<InodeId>,
-    /// Those of `lost` whose locks are gone. The locks on the others stand.
+    /// The inodes in `lost` whose locks are gone. The locks on the other inodes remain.
     pub unlocked: Vec<InodeId>,
 }
 
 /// Renews the session, and waits for notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
+    /// The session's identity.
     pub client: ClientId,
+    /// The [`Joined::join_serial`] of the session's latest join.
     pub join_serial: Serial,
-    /// The serial of the last notice received, or zero. Later ones are sent, again if need be.
+    /// The serial of the last notice received, or zero. Meta sends all later notices, even if it has sent them before.
     pub received: Serial,
 }
 
+/// An [`Operation`], with what meta needs to apply it exactly once however often it is retried.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
+    /// The session's identity.
     pub client: ClientId,
+    /// The [`Joined::join_serial`] of the session's latest join.
     pub join_serial: Serial,
     /// Counts the session's calls, from 1.
     pub sequence: u64,
-    /// The lowest sequence number that is still in flight. Meta forgets and refuses those below it.
+    /// The lowest sequence number that is still in flight. Meta forgets the results of earlier calls, and refuses to
+    /// repeat them.
     pub oldest_in_flight: u64,
-    /// Applied at once, before the operation.
+    /// Leases that the client gives up. Meta applies these at once, before the operation.
     pub releases: Vec<Release>,
+    /// What the client wants done.
     pub operation: Operation,
 }
 
-/// Unless it says otherwise, an operation is answered with [`Reply::Done`].
+/// What a client asks of meta within a session. The answer is [`Reply::Done`] unless the variant names another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Only carries [`Call::releases`].
     Release,
-    /// Answers a [`Notice::QuerySize`] with the size and time that the owner's own `stat` would give now, or
-    /// with `None` if the client has nothing newer than meta has.
+    /// Answers a [`Notice::QuerySize`].
     ReportSize {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The serial of the notice.
         query: Serial,
+        /// The size and modification time that the owner's own `stat` would give now, or `None` if the client has
+        /// nothing newer than meta has.
         size_and_time: Option<(u64, Timestamp)>,
     },
     /// Ends the session, giving up everything. Write leases that are still held count as abandoned.
     Leave,
 
-    /// Answered with [`Reply::InodeInfo`], or [`Reply::Volume`] where another volume is grafted. `..` is allowed.
+    /// Resolves a name. Answered with [`Reply::InodeInfo`], or [`Reply::Volume`] where another volume is grafted. `..`
+    /// is allowed.
     Lookup {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// The rights that the client needs on the inode.
         want: Want,
     },
-    /// As `Lookup` for [`Want::Name`], but a node is answered with [`Reply::Found`]. If its entry has the cookie
-    /// `expected_cookie`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
-    /// Otherwise it may get as many from the cookie `scan_cursor` on.
+    /// As `Lookup` for [`Want::Name`], but an inode is answered with [`Reply::Found`], which may include further
+    /// entries of the directory.
     LookupWithPrefetch {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// If the entry has this cookie, the client is going through the directory in order, and gets the entries that
+        /// follow.
         expected_cookie: u64,
+        /// The maximum number of further entries.
         ahead: u32,
+        /// If the entry is not the expected one, meta may instead send entries from this cookie on.
         scan_cursor: Option<u64>,
     },
-    /// Answered with [`Reply::InodeInfo`]. An unlinked inode is found while anyone holds it and for a moment
-    /// after; then it is [`Error::Stale`], and an `open` should resolve its path again.
+    /// Asks for an inode's attributes and for leases on it. Answered with [`Reply::InodeInfo`]. An unlinked inode is
+    /// found while anyone holds it and for a moment after; then it is [`Error::Stale`], and an `open` should resolve
+    /// its path again.
     Acquire {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The rights that the client needs on the inode.
         want: Want,
     },
     /// As `Acquire` for [`Want::Read`], before a read of a shared file that touches a hole or ends past the known size.
     /// It waits until the writes that others have buffered there are published, which `Acquire` does not.
     Locate {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The range of the file that the client is about to read.
         bytes: Range<u64>,
     },
     /// Fails with [`Error::NotFound`] unless each name, in its directory, leads to the inode.
     CheckNames {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// Pairs of a directory and a name in it.
         names: Vec<(InodeId, Name)>,
     },
-    /// Answered with [`Reply::Listing`], from the first cookie above `after`.
+    /// Reads a page of a directory. Answered with [`Reply::Listing`].
     List {
+        /// The directory to read.
         directory: InodeId,
+        /// Only entries with a higher cookie are listed.
         after: u64,
+        /// The maximum number of entries.
         limit: u32,
     },
-    /// Answered with [`Reply::InodeInfo`], or for [`NewInode::renew_parent`] with [`Reply::Created`].
+    /// Makes an inode of any kind under a new name. Answered with [`Reply::InodeInfo`], or for
+    /// [`NewInode::renew_parent`] with [`Reply::Created`].
     Create {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// The new inode's kind, owner and permissions.
         inode: NewInode,
     },
-    /// Answered with [`Reply::InodeInfo`].
+    /// Adds a hard link. Answered with [`Reply::InodeInfo`].
     Link {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
     },
-    /// `rmdir` if `directory`, else `unlink`. With `renew_parent` the answer is the parent's [`Reply::InodeInfo`], unless the
-    /// parent has gone by the time of a retry.
+    /// Removes a name.
     Remove {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// True for `rmdir`, false for `unlink`.
         directory: bool,
+        /// Asks for the parent's lease back. The answer is then the parent's [`Reply::InodeInfo`], unless the parent
+        /// has gone by the time of a retry.
         renew_parent: bool,
+        /// The user whose permissions meta checks.
         requester: Requester,
     },
+    /// Moves an entry atomically, within the volume.
     Rename {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// The directory to move the entry to.
         new_parent: InodeId,
+        /// The entry's name in `new_parent`.
         new_name: Name,
+        /// What to do if the new name exists.
         mode: RenameMode,
+        /// The user whose permissions meta checks.
         requester: Requester,
     },
-    /// Makes the root of another volume appear under this name, for good.
+    /// Makes the root of another volume appear under this name. This cannot be undone.
     Graft {
+        /// The directory that holds the entry.
         parent: InodeId,
+        /// The entry's name in `parent`.
         name: Name,
+        /// The volume to attach.
         volume: VolumeId,
     },
-    /// Answered with [`Reply::InodeInfo`], as for [`Want::Status`]. A change of size or of modification time
-    /// recalls every mode; any other recalls names.
+    /// Changes an inode's attributes. Answered with [`Reply::InodeInfo`], as for [`Want::Status`]. A change of size or
+    /// of modification time recalls every lease mode; any other change recalls names leases.
     SetAttributes {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The attributes to change, and their new values.
         changes: AttributeChanges,
     },
-    /// Answered with [`Reply::Bytes`].
+    /// Reads an extended attribute. Answered with [`Reply::Bytes`].
     GetXattr {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The attribute's name, with its namespace prefix.
         name: Name,
     },
-    /// Answered with [`Reply::Names`].
+    /// Lists an inode's extended attributes. Answered with [`Reply::Names`].
     ListXattrs {
+        /// The inode that the operation applies to.
         inode: InodeId,
     },
+    /// Creates or replaces an extended attribute.
     SetXattr {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The attribute's name, with its namespace prefix.
         name: Name,
+        /// The attribute's new value.
         value: Bytes,
+        /// Whether the attribute must, or must not, exist already.
         mode: XattrMode,
     },
+    /// Deletes an extended attribute.
     RemoveXattr {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The attribute's name, with its namespace prefix.
         name: Name,
     },
 
@@ -339,14 +428,19 @@ pub enum Operation {
     Commit(Commit),
     /// An owner makes the size of a file's only chunk durable while that chunk is still on its way.
     Propose {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The commit that counts if the chunk arrives.
         proposal: Proposal,
     },
     /// Comes before an owner's write that would take the file's allocated size past its [`InodeInfo::quota_grant`].
     /// Answered with [`Reply::QuotaGrant`], or [`Error::Recalled`] if the ownership has ended.
     RequestQuota {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The epoch of the client's write lease.
         epoch: Epoch,
+        /// The allocated size that the file would have after the write.
         allocated_bytes: u64,
     },
     /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
@@ -355,75 +449,103 @@ pub enum Operation {
     /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
     /// A write that starts inside the file and ends past it gets [`Error::NeedsOwnership`].
     Reserve {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The epoch of the client's write lease.
         epoch: Epoch,
+        /// The range of the file that the client is about to write.
         bytes: Range<u64>,
     },
-    /// Under [`LeaseMode::SharedWrite`], sets the modification time. With `reserved`, the range of a reservation
-    /// whose bytes are now all on their chains, it also grows the file over them; the `write` returns only
-    /// after that. Without, it is sent after overwrites, by `fsync`, `close`, or the lease's release.
+    /// Under [`LeaseMode::SharedWrite`], tells meta that the file has been written, which sets the modification time.
+    /// After plain overwrites it is sent by `fsync`, by `close`, or when the lease is released.
     FinishWrite {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them, and the
+        /// `write` returns only after that.
         reserved: Option<Range<u64>>,
     },
     /// Under [`LeaseMode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among the
     /// chunks at `needed`, and the holes that follow it, up to `ahead` chunks further. The client may buffer its writes to
     /// them, and must `Publish` them before it gives up its mode. Answered with [`Reply::Leased`], or as `Reserve` is.
     LeaseRange {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The epoch of the client's write lease.
         epoch: Epoch,
+        /// The indexes of the chunks that the write touches.
         needed: Range<u64>,
+        /// How many chunks beyond `needed` the lease may cover.
         ahead: u64,
     },
+    /// Gives range leases back, and makes the chunks that were written under them visible.
     Publish(Publication),
     /// Appends durably through meta's sequencer. Meant for a client that was granted `SharedWrite`, but it
     /// needs no lease, and the client must not pin one while it waits. Answered with [`Reply::Appended`].
     Append {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The record to append.
         bytes: Bytes,
     },
-    /// As `Append`, but usually answered with [`Reply::Ordered`], as soon as the record has its place. Whoever
-    /// asks for the file's size from then on waits until it is written. `oldest_pending` is the first record of this file
-    /// that the client keeps: if one from there on has been lost, this call fails as that one did.
+    /// As `Append`, but usually answered with [`Reply::Ordered`], as soon as the record's position among the file's
+    /// appends is fixed. From then on, a request for the file's size waits until the record is written. If any of the
+    /// client's records from `oldest_pending` on has been lost, this call fails with the same error.
     OrderAppend {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The record to append.
         bytes: Bytes,
+        /// The serial of the client's oldest pending append to this file, if there is one.
         oldest_pending: Option<Serial>,
     },
     /// As `OrderAppend`, for a record whose bytes the client writes to the chains itself. Answered with
     /// [`Reply::OrderedDirect`]. Later appends wait for the record, so the client must not give up on this call.
     OrderDirectAppend {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The record's length in bytes.
         length: u64,
+        /// The serial of the client's oldest pending append to this file, if there is one.
         oldest_pending: Option<Serial>,
     },
-    /// Follows the `OrderDirectAppend` with the sequence number `ordered_by`, and is repeated for as long as it is answered
-    /// with [`Reply::Placed`]: the client writes the record there, and gives the placement's id and the result as
-    /// its next `last_outcome`. The last answer is [`Reply::Appended`], or the reason why the record is lost. `stripe`
-    /// offers healthy chains for new chunks. The client must not pin a lease meanwhile.
+    /// Asks where to write a direct append. While the answer is [`Reply::Placed`], the client writes the record there
+    /// and calls again with the outcome. The last answer is [`Reply::Appended`], or the reason why the record is lost.
+    /// The client must not pin a lease meanwhile.
     PlaceDirectAppend {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The [`Call::sequence`] of the record's `OrderDirectAppend`.
         ordered_by: u64,
+        /// Healthy chains that meta may use for new chunks.
         stripe: Stripe,
+        /// The previous [`Placement::id`], and the result of writing there. `None` on the first call.
         last_outcome: Option<(Serial, PlacementOutcome)>,
     },
-    /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest_pending` on,
-    /// has been lost.
+    /// Waits until every record that has been ordered is durable. Fails if any of the client's records from
+    /// `oldest_pending` on has been lost.
     AwaitAppends {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The serial of the client's oldest pending append to this file.
         oldest_pending: Serial,
     },
 
-    /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`]: at once, or with `wait` after
-    /// about a second, when the client checks for signals and calls again.
+    /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`].
     Lock {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The lock that the owner should have afterwards.
         lock: Lock,
+        /// Lets meta wait for about a second before it reports a conflict. The client then checks for signals and calls
+        /// again.
         wait: bool,
     },
-    /// Answered with [`Reply::Conflict`].
+    /// Finds a lock that would conflict, as `F_GETLK` does. Answered with [`Reply::Conflict`].
     TestLock {
+        /// The inode that the operation applies to.
         inode: InodeId,
+        /// The lock that the caller would like to take.
         lock: Lock,
     },
 }
@@ -444,10 +566,11 @@ impl Operation {
 /// that the owner wants kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
+    /// The file that was written.
     pub inode: InodeId,
-    /// [`Error::Revoked`] if this is not the current grant's.
+    /// The epoch of the writer's lease. If the lease is no longer current, the answer is [`Error::Revoked`].
     pub epoch: Epoch,
-    /// Never lowers the size: only `SetAttributes` does.
+    /// The file's new size. A commit never lowers the size: only `SetAttributes` does.
     pub size: u64,
     /// See [`Attributes::gaps_end`].
     pub gaps_end: u64,
@@ -458,16 +581,18 @@ pub struct Commit {
     pub bound: Layout,
     /// Index and chain of copies that lost a hedge or failed, and will never be bound. Meta collects them.
     pub discarded: Vec<(u64, ChainId)>,
+    /// Whether the client stays the owner.
     pub after: AfterCommit,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publication {
+    /// The file that was written.
     pub inode: InodeId,
-    /// [`Error::Revoked`] if this is not the current grant's.
+    /// The epoch of the writer's lease. If the lease is no longer current, the answer is [`Error::Revoked`].
     pub epoch: Epoch,
-    /// Chunk indexes, in order. No two ranges touch.
+    /// The indexes of the chunks whose leases are returned, in order. No two ranges touch.
     pub returned: Vec<Range<u64>>,
     /// Those of the returned chunks that were written, all of generation `epoch` and acknowledged by their chains.
     pub bound: Layout,
@@ -482,10 +607,12 @@ pub struct Publication {
 /// The answer to [`Operation::LeaseRange`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leased {
-    /// Empty if there is no hole, or if meta declines: near a quota, or past the end of a file that has appends queued.
+    /// The chunks that are leased. Empty if there is no hole, or if meta declines: near a quota, or past the end of a
+    /// file that has appends queued.
     pub indexes: Range<u64>,
-    /// The needed chunks that are no holes. Overlay it on the leased layout.
+    /// The needed chunks that are not holes. The client overlays them on its copy of the layout.
     pub bound: Layout,
+    /// The file's size at meta.
     pub size: u64,
 }
 
@@ -497,171 +624,233 @@ pub struct Leased {
 /// its next one either abandons the file or binds the first chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
+    /// The epoch of the owner's lease, which is also the chunk's generation.
     pub epoch: Epoch,
+    /// The chain to which the chunk is being written.
     pub chain: ChainId,
+    /// The file's size once the chunk is there.
     pub size: u64,
+    /// The time of the last write.
     pub modified: Timestamp,
 }
 
 impl Proposal {
+    /// Where the proposed chunk is stored.
     pub fn place(&self) -> Place {
         Place { generation: self.epoch.0, chain: self.chain }
     }
 
+    /// The file's layout if the proposal takes effect.
     pub fn layout(&self) -> Layout {
         Layout::from_iter([Run::single(0, self.place())])
     }
 }
 
-/// What becomes of ownership after a commit. Once it has sent any but `Keep`, a client never adopts that
-/// epoch again. Giving ownership up this way also answers a recall of the mode alone, unless `Cache` is kept.
+/// What becomes of ownership after a commit. Once a client has sent anything but `Keep`, it ignores any later grant of
+/// that epoch. `Release` and `Abandon` also answer a recall of the lease mode alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AfterCommit {
+    /// The client stays the owner.
     Keep,
     /// Steps down to [`LeaseMode::Cached`], as the last `close` should. Times stay exactly as committed:
     /// `modified` is also the change time, unless that is already later.
     Cache,
+    /// The client gives up its lease mode.
     Release,
-    /// Releases, when a chunk write may still land or has left bytes past `size`. Meta fences and tidies.
+    /// As `Release`, when a chunk write may still land or has left bytes past `size`. Meta fences the file and removes
+    /// those bytes.
     Abandon,
 }
 
+/// A successful answer. Each [`Request`] and [`Operation`] says which variant it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
+    /// The request succeeded, and there is nothing to return.
     Done,
+    /// Answers a [`Join`].
     Joined(Joined),
+    /// Answers a [`Poll`].
     Notices {
-        /// In the order of their serials.
+        /// The recalls and queries for this client, in the order of their serials.
         notices: Vec<Notice>,
-        /// The client should forget idle inodes beyond this many. A new leader must hear of every hold again.
+        /// The client should forget idle inodes beyond this many, because it must claim every hold again from a new
+        /// leader.
         max_holds: u32,
     },
+    /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),
     /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
     Volume(VolumeId),
+    /// Answers [`Operation::LookupWithPrefetch`].
     Found(Box<Found>),
+    /// Answers an [`Operation::Create`] that set [`NewInode::renew_parent`].
     Created(Box<Created>),
+    /// Answers [`Operation::List`].
     Listing(Listing),
+    /// The value of an extended attribute.
     Bytes(Bytes),
+    /// The names of an inode's extended attributes.
     Names(Vec<Name>),
+    /// Answers [`Operation::Reserve`].
     Reserved(Reserved),
+    /// Answers [`Operation::LeaseRange`].
     Leased(Leased),
-    /// Where the record starts.
+    /// The record is durable.
     Appended {
+        /// Where in the file the record starts.
         offset: u64,
     },
+    /// The record's position among the file's appends is fixed, but the record is not yet durable.
     Ordered(Ordered),
+    /// Answers [`Operation::OrderDirectAppend`].
     OrderedDirect {
+        /// The record's position among the file's appends.
         ordered: Ordered,
-        /// It is this, and not the record's serial, that must not be below the client's floor.
+        /// The serial that the client compares with its floor, in place of the record's own. If it is lower, the reply
+        /// does not count.
         as_of: Serial,
-        /// Otherwise the append returns only once it is durable, because an overwrite could overtake it.
+        /// Whether the application's `write` may return before the record is durable. False if an overwrite could
+        /// overtake the record.
         may_return: bool,
     },
+    /// Tells the client where to write a direct append.
     Placed(Placement),
+    /// Answers [`Operation::TestLock`] with a conflicting lock, if there is one.
     Conflict(Option<Lock>),
+    /// How full the volume is, and its limits.
     Usage(Usage),
+    /// Answers [`Request::CheckIn`].
     CheckInAck(CheckInAck),
     /// The storage server's answer. If there is none, the write may yet take effect.
     Relayed(Option<storage::Response>),
-    /// Fewer than were asked for, if the chunk ends sooner.
+    /// Answers [`Request::RelayRead`]. It has fewer bytes than were asked for if the chunk ends sooner.
     RelayedBytes(Bytes),
-    /// Paths from the volume's root. Ask again from `next`, if there is one.
+    /// One page of the answer to [`Request::FilesOnChains`].
     FilesOnChains {
+        /// Paths from the volume's root.
         paths: Vec<Name>,
+        /// Where to continue the search, or `None` if it is complete.
         next: Option<SearchCursor>,
     },
-    /// Replaces [`InodeInfo::quota_grant`].
+    /// The allocated size up to which the owner may now grow the file. Replaces [`InodeInfo::quota_grant`].
     QuotaGrant(u64),
+    /// Answers [`Request::Backup`].
     Backup(BackupPage),
-    /// As `FilesOnChains`.
+    /// One page of the answer to [`Request::Paths`].
     Paths {
+        /// The files that were found, each with a path from the volume's root.
         paths: Vec<(InodeId, Name)>,
+        /// Where to continue the search, or `None` if it is complete.
         next: Option<SearchCursor>,
     },
-    /// As last published.
+    /// Answers [`Request::Layout`] with the file's last published state.
     Layout {
+        /// The file's size in bytes.
         size: u64,
+        /// The chain of each chunk.
         layout: Layout,
+        /// The file is being written, so the size and the layout may be out of date.
         is_being_written: bool,
     },
 }
 
-/// Also a stored format.
+/// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupPage {
+    /// The identity of the store that the log was read from.
     pub lineage_id: u64,
     /// Whatever was done under this epoch or an earlier one was durable before the page was read.
     pub epoch: Epoch,
+    /// The log's segments as they are stored, in order.
     pub segments: Vec<Bytes>,
-    /// Where to go on, unless the log ended here.
+    /// The segment at which the next page starts, or `None` if the log ended here.
     pub next: Option<u64>,
 }
 
+/// Confirms that an appended record has its position in the file's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ordered {
-    /// The record's place. If it is below the client's floor it counts for nothing, and the call is retried.
+    /// The record's position. If it is below the client's floor, the reply does not count, and the call is retried.
     pub serial: Serial,
-    /// The client's records from `oldest_pending` up to this one are durable.
+    /// The client's records from `oldest_pending` up to, but not including, this serial are durable.
     pub durable_below: Serial,
 }
 
 /// Where a client is to write a record that it appends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// Tells it from the record's earlier and later placements.
+    /// Distinguishes this placement from the record's earlier and later ones.
     pub id: Serial,
-    /// To write under.
+    /// The epoch that the chunk writes must carry.
     pub epoch: Epoch,
+    /// Where in the file the record starts.
     pub offset: u64,
     /// Every chunk that the record touches.
     pub chunks: Layout,
-    /// Those that exist for certain. The others are created by whichever writer comes first.
+    /// Those of `chunks` that exist for certain. The others are created by whichever writer comes first.
     pub bound: Layout,
 }
 
 /// What came of writing a record to its [`Placement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementOutcome {
-    /// Every byte is on its chain. With `has_unhealthy_chain`, one of those looks unhealthy, and later chunks should avoid it.
-    Written { has_unhealthy_chain: bool },
+    /// Every byte is on its chain.
+    Written {
+        /// One of the chains looks unhealthy, so later chunks should avoid it.
+        has_unhealthy_chain: bool,
+    },
     /// Some bytes may be missing, or may yet land. The client wants another placement.
     Retry,
-    /// The same, but the client will not try again. The record is lost, with its writer's later ones.
-    Refused { is_full: bool },
+    /// As `Retry`, but the client will not try again. The record is lost, and so are the same writer's later records.
+    Refused {
+        /// The write failed for lack of space.
+        is_full: bool,
+    },
 }
 
+/// A new inode together with its parent, so that the client can go on caching the parent's entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Created {
+    /// The new inode.
     pub info: InodeInfo,
+    /// The parent directory after the change.
     pub parent: InodeInfo,
-    /// The highest cookie in the parent, and the highest of an entry with another name.
+    /// The highest cookie in the parent.
     pub newest_cookie: u64,
+    /// The highest cookie among the parent's other entries, if it has any.
     pub newest_other_cookie: Option<u64>,
 }
 
+/// The result of a lookup, with entries that the client is likely to look up next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Found {
+    /// The inode that the name leads to.
     pub info: InodeInfo,
+    /// The prefetched entries.
     pub following: Vec<(Name, InodeInfo)>,
-    /// The cookie that a walk in order would come to next, or zero.
+    /// The cookie that a client going through the directory in order would come to next, or zero.
     pub next: u64,
-    /// Where the sweep goes on, if the entries are from it.
+    /// Where the scan continues, if `following` came from the request's `scan_cursor`.
     pub scan_cursor: Option<u64>,
 }
 
+/// Allows a write to a shared file: see [`Operation::Reserve`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reserved {
-    /// Covers at least the write. Overlay it on the leased layout.
+    /// Chunks that cover at least the write. The client overlays them on its copy of the layout.
     pub bound: Layout,
+    /// The file's size at meta.
     pub size: u64,
     /// The write lies past the end, and its range is reserved: `FinishWrite` must follow, or if the write fails,
     /// a release of the mode.
     pub extends: bool,
 }
 
+/// Where a search through all of a volume's directories continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchCursor {
+    /// The directory that the search has reached.
     pub directory: InodeId,
+    /// The position in that directory.
     pub cookie: u64,
 }

@@ -10,28 +10,34 @@ use super::Kind;
 /// The user behind a rename or a removal, as far as the host knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Requester {
+    /// The user ID under which the call was made.
     pub uid: u32,
     /// All of the user's groups, or `None` if the host cannot tell.
     pub groups: Option<Vec<u32>>,
-    /// `CAP_FOWNER`.
+    /// The caller has `CAP_FOWNER`, so sticky directories do not restrict it.
     pub has_cap_fowner: bool,
-    /// `CAP_DAC_OVERRIDE`.
+    /// The caller has `CAP_DAC_OVERRIDE`, so it may write any inode.
     pub has_cap_dac_override: bool,
-    /// For the old name and the new one: what the host's kernel, which knows the user's groups and capabilities, is
-    /// known to have found there and allowed. Meta does not check an inode that still matches.
+    /// For the old name and the new one: the inode's ownership when the host's kernel, which knows the user's groups
+    /// and capabilities, allowed the call. Meta does not check an inode that still matches.
     pub approved: [Option<Ownership>; 2],
 }
 
 /// All that the checks on a rename or a removal read from an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ownership {
+    /// The inode's file type.
     pub kind: Kind,
+    /// The owning user.
     pub uid: u32,
+    /// The owning group.
     pub gid: u32,
+    /// The low twelve bits of the mode.
     pub permissions: u16,
 }
 
 impl Requester {
+    /// The superuser, who passes every check.
     pub const ROOT: Self = Self::user(0);
 
     /// A user of whom only the ID is known. Root has every capability, and others none.
@@ -53,7 +59,8 @@ impl Requester {
             || [directory.uid, inode.uid].contains(&self.uid)
     }
 
-    /// With unknown groups, only if the answer is yes both for members of the inode's group and for others.
+    /// Whether the user may write `inode`. With unknown groups, both the inode's group and others must have that
+    /// permission.
     pub fn may_write(&self, inode: Ownership) -> bool {
         let needed = match &self.groups {
             _ if inode.uid == self.uid => 0o200,

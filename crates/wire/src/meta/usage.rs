@@ -8,43 +8,53 @@ use serde::{Deserialize, Serialize};
 /// From this share of a limit on, the operator is warned.
 const WARNING_PERCENT: u64 = 80;
 
+/// The operator's limits on one volume. `None` means no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
-    /// Of file data, as `du` counts it: one copy, and no holes.
+    /// The limit on file data, as `du` counts it: one copy, and no holes.
     pub bytes: Option<u64>,
-    /// Inodes of every kind, the root among them.
+    /// The limit on inodes of every kind, including the root.
     pub files: Option<u64>,
 }
 
 /// Sets or lifts one limit of a [`Quota`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuotaLimit {
+    /// The new [`Quota::bytes`].
     Bytes(Option<u64>),
+    /// The new [`Quota::files`].
     Files(Option<u64>),
 }
 
+/// How much a volume holds, beside its quota and its capacity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// What [`Quota::bytes`] limits, as last committed.
     pub bytes: u64,
+    /// The number of inodes of every kind.
     pub files: u64,
+    /// The limits that the operator has set.
     pub quota: Quota,
     /// As many files as the meta servers have memory for.
     pub max_files: u64,
-    /// The size of all names, attributes and layouts, each stated once.
+    /// The size of all current names, attributes and layouts, without the log's history.
     pub record_bytes: u64,
+    /// The limit on `record_bytes`, at which creates are refused.
     pub max_record_bytes: u64,
     /// The size of the volume's log.
     pub log_bytes: u64,
-    /// All that the store holds, with its history and any other volumes. Zero for an embedded one.
+    /// The size of the whole store, with its history and any other volumes. Zero for an embedded store.
     pub store_bytes: u64,
+    /// The limit on `store_bytes`, at which creates are refused.
     pub max_store_bytes: u64,
+    /// The number of client sessions.
     pub sessions: u64,
     /// The inodes that clients have cached or open, counted once for each client.
     pub holds: u64,
     /// Chunks that wait to be deleted.
     pub garbage_chunks: u64,
-    /// It was restored, and keeps the chunks that its backup does not name.
+    /// The volume was restored from a backup, and keeps the chunks that the backup does not name until the operator
+    /// finishes the restore.
     pub is_restoring: bool,
 }
 
@@ -57,7 +67,7 @@ impl Usage {
         by_count.min(by_size / self.record_bytes.max(1))
     }
 
-    /// A sentence for the operator about each limit that is near, and anything else that waits for them.
+    /// A sentence for the operator about each limit that is near, and about an unfinished restore.
     pub fn warnings(&self, volume: u32) -> Vec<String> {
         let (quota, capacity) =
             ("raise it with 'catena quota'", "put new data in another volume ('catena graft')");

@@ -104,7 +104,7 @@ fn a_silent_connection_is_replaced_for_calls_and_for_messages() {
 }
 
 #[test]
-fn a_handshake_that_the_cut_swallowed_does_not_hide_its_healing() {
+fn a_handshake_lost_in_a_partition_does_not_delay_reconnecting() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
     let relay = Relay::to(server.address());
@@ -154,7 +154,7 @@ fn the_leader_is_found_past_frozen_dead_and_standby_servers() {
 }
 
 #[test]
-fn a_race_hears_a_leader_that_is_late_and_a_standby_that_takes_over_meanwhile() {
+fn a_hedged_call_accepts_a_late_leader_and_a_standby_that_takes_over_meanwhile() {
     let cluster = Cluster::new();
     for winner in [0, 1] {
         let servers = [cluster.start(), cluster.start()];
