@@ -6,7 +6,7 @@ was told that the file was safe, with 1,000 of 1,001,000 bytes left. The error n
 Every sync, `close`, `rename` and `link` returns it, until a sync has returned it or the file is truncated to zero.
 
 The rule for users is in
-[docs/semantics.md](../docs/semantics.md#dropped-writes), and the code is `client/src/handle/faults.rs`.
+[docs/semantics.md](../docs/semantics.md#dropped-writes), and the code is `client/src/handle/errors.rs`.
 
 ## How we knew
 

@@ -1,4 +1,4 @@
-//! `stat`, `chmod`, `truncate` and their kin, and extended attributes.
+//! Reading and changing attributes (`stat`, `chmod`, `truncate` and so on), and extended attributes.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -11,6 +11,7 @@ use crate::client::Core;
 use crate::inode::{Inode, State};
 use crate::{Client, Error, Handle, Result};
 
+/// An inode's attributes, as `stat` reports them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attributes {
     pub inode: InodeId,
@@ -36,12 +37,14 @@ pub struct Creator {
     pub permissions: u16,
 }
 
+/// A value for a file's access or modification time, as in `utimensat`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NewTime {
     Now,
     At(SystemTime),
 }
 
+/// What [`Client::setattr`] is to change. A field that is `None` stays as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AttributeChanges {
     pub permissions: Option<u16>,
@@ -123,7 +126,8 @@ fn timestamp(time: SystemTime) -> Timestamp {
     Timestamp { seconds: seconds as i64, nanoseconds: nanoseconds as u32 }
 }
 
-/// The fields that are not known get their cautious values: there may be extended attributes, and no zeros are a gap.
+/// The fields that [`Attributes`] lacks get their safe values: the file may have extended attributes, and has no known
+/// gap.
 impl From<Attributes> for meta::Attributes {
     fn from(attributes: Attributes) -> Self {
         let Attributes { kind, permissions, links, uid, gid, device, size, allocated_bytes, .. } = attributes;
@@ -157,14 +161,14 @@ impl From<AttributeChanges> for meta::AttributeChanges {
 }
 
 impl Client {
-    /// Exact: it reflects every call that has returned on any host.
+    /// The attributes reflect every call that has returned on any host.
     pub fn getattr(&self, inode: InodeId) -> Result<Attributes> {
         let inode = self.core.inode(inode)?;
         Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
     }
 
-    /// A change of size through a handle whose writes have failed is refused: a kernel sends one after a
-    /// failed write, to the size that it last knew.
+    /// A change of size through a handle whose writes have failed is refused. After a failed write the kernel truncates
+    /// to the size that it last knew, which could remove other hosts' data.
     pub fn setattr(
         &self,
         inode: InodeId,
@@ -214,7 +218,7 @@ impl Client {
 
     fn change_xattrs(&self, inode: InodeId, operation: Operation) -> Result<()> {
         let inode = self.core.inode(inode)?;
-        let releases = Vec::from_iter(self.core.offer(&inode, true, false));
+        let releases = Vec::from_iter(self.core.release_early(&inode, true, false));
         inode.session.call_releasing(releases, operation).map(drop)
     }
 }
@@ -229,15 +233,16 @@ impl Core {
     pub fn status(&self, inode: &Arc<Inode>) -> Result<meta::Attributes> {
         let mut state = inode.state.lock();
         loop {
-            inode.wait_while(&mut state, State::is_in_flux)?;
+            inode.wait_while(&mut state, State::is_mode_ending)?;
             if state.allows(Want::Status) && inode.session.is_valid() {
                 state.recently_used = true;
                 return Ok(state.attributes);
             }
-            let retired = state.retired;
+            let ended_epoch = state.ended_epoch;
             let info = self.acquire(inode, &mut state, Want::Status, None)?;
-            // Meta leaves it to an owner to know its own size, so we must still know it.
-            if state.retired != retired || state.is_in_flux() {
+            // Meta's size is out of date while we own the file. If our ownership ended during the call, we no longer
+            // know the size either, so ask again.
+            if state.ended_epoch != ended_epoch || state.is_mode_ending() {
                 continue;
             }
             return Ok(if state.owner.is_some() { state.merged(info.attributes) } else { info.attributes });
@@ -257,18 +262,18 @@ impl Core {
         let ends_mode =
             (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
         let mut releases = Vec::from_iter(
-            ends_mode.then(|| self.surrender(inode, &mut state, AfterCommit::Release)).transpose()?,
+            ends_mode.then(|| self.give_up_mode(inode, &mut state, AfterCommit::Release)).transpose()?,
         );
-        let faults = state.faults.clone();
+        let errors = state.errors.clone();
         drop(state);
-        releases.extend(self.offer(inode, true, false));
+        releases.extend(self.release_early(inode, true, false));
         let (reply, ticket) =
             inode.session.call_releasing(releases, Operation::SetAttributes { inode: inode.id, changes })?;
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
-        self.adopt(inode, &mut state, &info, ticket.sent);
+        self.apply_info(inode, &mut state, &info, ticket.sent);
         if changes.size == Some(0) && !changes.only_grow {
-            state.faults.note_emptied(&faults);
+            state.errors.record_emptied(&errors);
         }
         Ok(state.merged(info.attributes))
     }

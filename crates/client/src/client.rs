@@ -23,6 +23,7 @@ use crate::{Error, ROOT, Result};
 const WRITE_BEHIND_MIB: usize = 192;
 const READ_AHEAD_MIB: usize = 128;
 const WAIT_SECONDS: u32 = 30;
+/// A client's settings. A mount takes them from its command line.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "client")]
 pub struct Config {
@@ -41,7 +42,8 @@ pub struct Config {
     /// The TCP congestion control algorithm, such as dctcp [default: the machine's, but cubic in place of bbr]
     #[arg(long, value_name = "NAME")]
     pub congestion_control: Option<catena_wire::CongestionControl>,
-    /// Memory for writes that have not yet reached the servers (at least 32; up to 16 more for small writes, and 32 while a chain is down)
+    /// Memory for writes that have not yet reached the servers (at least 32; up to 16 more for small writes, and 32
+    /// while a chain is down)
     #[arg(long, value_name = "MIB", default_value_t = WRITE_BEHIND_MIB)]
     pub write_behind_mib: usize,
     /// Memory for reading ahead of sequential readers (0 turns that off)
@@ -51,10 +53,10 @@ pub struct Config {
     /// [default: an eighth of the host's memory or of the control group's limit, at most 16384]
     #[arg(long, value_name = "MIB")]
     pub cache_mib: Option<usize>,
-    /// How long to wait for the cluster at the start. After that, calls wait out an outage of any length
+    /// How long to wait for the cluster at startup. Once connected, calls wait out an outage of any length
     #[arg(long, value_name = "SECONDS", default_value_t = WAIT_SECONDS)]
     pub wait_seconds: u32,
-    /// Takes one of the sessions that meta keeps for mounts.
+    /// Use one of the sessions that meta reserves for mounts.
     #[arg(skip)]
     pub is_mount: bool,
 }
@@ -77,21 +79,23 @@ impl Config {
     }
 }
 
-/// Room in a volume. Unless it has a quota of bytes, those are the whole cluster's, after replication.
+/// A volume's capacity and free space, for `statfs`. If the volume has no byte quota, the byte counts are the whole
+/// cluster's, after replication.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    /// Those that exist.
+    /// The number of inodes in use.
     pub files: u64,
     pub free_files: u64,
 }
 
-/// How a client is doing at this moment.
+/// A snapshot of a client's sessions and memory use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientHealth {
-    /// While a session's lease has run out, calls on its volume stall.
+    /// False while any session's lease has expired. Calls on that session's volume stall meanwhile.
     pub has_leases: bool,
+    /// Memory for writes that have returned and have not yet reached the chains.
     pub write_behind_bytes: usize,
     /// Memory for file data that has been read and kept.
     pub cached_bytes: usize,
@@ -106,13 +110,14 @@ pub struct ClientHealth {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) core: Arc<Core>,
-    _stopper: Arc<Stopper>,
+    _stop_on_drop: Arc<StopOnDrop>,
 }
 
-/// Background threads refer to the core, so it cannot notice by itself that its users have gone.
-struct Stopper(Arc<Core>);
+/// Stops the client when the last [`Client`] is dropped. The core itself is not dropped then, because background
+/// threads refer to it.
+struct StopOnDrop(Arc<Core>);
 
-impl Drop for Stopper {
+impl Drop for StopOnDrop {
     fn drop(&mut self) {
         self.0.sessions.stop();
     }
@@ -120,8 +125,8 @@ impl Drop for Stopper {
 
 /// The parts of a client. The operations that need several parts are methods of the core.
 ///
-/// A job in `tasks` may wait for one in `recalls`, and either may wait for the threads of `writes` and `data`. Waiting in
-/// the other direction could deadlock.
+/// The thread pools are ordered: senders, small senders, prefetchers, recalls, appenders, tasks. A job may wait only for
+/// jobs in a pool that comes before its own, or the pools could deadlock.
 pub(crate) struct Core {
     pub endpoint: Endpoint,
     is_mount: bool,
@@ -138,12 +143,13 @@ pub(crate) struct Core {
 }
 
 impl Client {
-    /// Waits until the cluster has formed and the root volume has a leader, or says why it has given up.
+    /// Waits until the cluster has formed and the root volume has a leader. Fails with `ETIMEDOUT`, and the reason,
+    /// after [`Config::wait_seconds`].
     pub fn connect(config: Config) -> Result<Self> {
         let credentials =
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
         let core = Arc::new(Core::new(credentials, &config));
-        let client = Self { core: core.clone(), _stopper: Arc::new(Stopper(core.clone())) };
+        let client = Self { core: core.clone(), _stop_on_drop: Arc::new(StopOnDrop(core.clone())) };
         connect::await_service(core.io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
         core.io.interruptibly(|deadline| core.io.chunks.wait_for_table(deadline))?;
         client.getattr(ROOT)?;
@@ -151,12 +157,12 @@ impl Client {
         Ok(client)
     }
 
-    /// For the volume that holds this inode.
+    /// The capacity and free space of the volume that holds `inode`.
     pub fn statfs(&self, inode: InodeId) -> Result<Usage> {
         let usage = match self.core.session(VolumeId::of(inode))?.ask(&Request::Usage) {
             Ok(Reply::Usage(usage)) => usage,
             Ok(_) => return Err(Error::unexpected_reply()),
-            // `df` asks the root, whichever volumes are open to this client.
+            // `df` always asks about the root, even if this client may not read the root volume.
             Err(error) if error.is(meta::Error::Forbidden) => meta::Usage::default(),
             Err(error) => return Err(error),
         };
@@ -171,12 +177,12 @@ impl Client {
         Ok(Usage { capacity_bytes, free_bytes, files: usage.files, free_files: usage.free_files() })
     }
 
-    /// What its credentials allow. The servers enforce it.
+    /// The volumes that this client's credentials let it read and write. The servers enforce the scope.
     pub fn scope(&self) -> Scope {
         self.core.endpoint.credentials.claims().scope
     }
 
-    /// What has gone to and from the chains so far.
+    /// Totals of this client's traffic to and from the storage servers.
     pub fn counters(&self) -> Counters {
         self.core.io.chunks.counters()
     }
@@ -197,10 +203,10 @@ impl Client {
         let mut outcome = Ok(());
         for inode in self.core.inodes.watched() {
             let mut state = inode.state.lock();
-            let faults = state.faults.clone();
+            let errors = state.errors.clone();
             self.core.await_appends(&inode, &mut state)?;
-            self.core.surrender(&inode, &mut state, AfterCommit::Release)?;
-            outcome = outcome.and(state.faults.check_writes_since(&faults));
+            self.core.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
+            outcome = outcome.and(state.errors.check_writes_since(&errors));
         }
         for session in self.core.sessions.all() {
             session.leave();

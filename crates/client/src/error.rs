@@ -7,6 +7,7 @@ use catena_types::Refusal;
 use catena_wire::meta;
 use rustix::io::Errno;
 
+/// The result of a client call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// An error number, and an explanation where the number alone would not help an operator.
@@ -37,6 +38,7 @@ impl Error {
         Self::new(Errno::TIMEDOUT, reason)
     }
 
+    /// The positive error number for the system call to return.
     pub fn errno(&self) -> i32 {
         self.errno.raw_os_error()
     }
@@ -58,7 +60,7 @@ impl Error {
         matches!(&self.reason, Reason::Chain(error) if error.refusal() == Some(refusal))
     }
 
-    /// For calls through a handle, where there is no path to resolve again.
+    /// Turns `ESTALE` into `EIO`, for calls through a handle, where there is no path to resolve again.
     pub(crate) fn for_open_file(self) -> Self {
         if self.is(meta::Error::Stale) {
             return Self::io("the file was deleted while this host was out of touch with the cluster");

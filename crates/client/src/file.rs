@@ -1,6 +1,7 @@
 //! The calls that open, sync and close files.
 //!
-//! Opening a file that this client holds costs no call. The hold keeps the file alive, whoever unlinks it.
+//! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
+//! it.
 
 use std::sync::Arc;
 
@@ -11,18 +12,18 @@ use rustix::io::Errno;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
-use crate::locks::Departure;
+use crate::locks::PendingUnlocks;
 use crate::{Attributes, Client, Creator, Handle, OpenOptions, Result, interrupt};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Closing {
     Flush,
-    KernelsFlush,
+    KernelFlush,
     Release,
 }
 
 impl Client {
-    /// Unless `options` are exclusive, opens what is there already.
+    /// Creates a file and opens it. If the name exists, opens that file instead, unless `options` are exclusive.
     pub fn create(
         &self,
         parent: InodeId,
@@ -70,16 +71,16 @@ impl Client {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
-    /// Makes every write to the file by this client durable. Fails if any was dropped while the handle was open, or
-    /// earlier and no sync has reported it yet.
+    /// Makes all of this client's writes to the file durable. Fails if any write was dropped while the handle was open,
+    /// or was dropped earlier and no sync has reported that yet.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.get(handle)?;
-        let mut state = file.lock_when_in_touch()?;
+        let mut state = file.lock_in_valid_session()?;
         self.core.sync(&file.inode, &mut state)?;
         let outcome = file.check_safe(&state);
         // A caller that is being killed will not see the error.
         if interrupt::check().is_ok() {
-            state.faults.note_reported();
+            state.errors.record_reported();
         }
         outcome
     }
@@ -90,35 +91,36 @@ impl Client {
         self.flush_as(Closing::Flush, handle, lock_owner)
     }
 
-    /// As [`Client::flush`], where the release will follow in the background. A new small file is then durable
-    /// sooner, and leaves its commit to that.
+    /// As [`Client::flush`], for a caller that will send the release in the background. A new small file is then made
+    /// durable by a proposal, which is quicker, and the release commits it.
     pub fn flush_for_kernel(&self, handle: Handle, lock_owner: u64) -> Result<()> {
-        self.flush_as(Closing::KernelsFlush, handle, lock_owner)
+        self.flush_as(Closing::KernelFlush, handle, lock_owner)
     }
 
     fn flush_as(&self, closing: Closing, handle: Handle, lock_owner: u64) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let outcome = if file.options.write { self.core.close(&file, closing) } else { Ok(()) };
-        Departure::of_process(&file.inode, lock_owner).finish(&file.inode);
+        PendingUnlocks::of_process(&file.inode, lock_owner).finish(&file.inode);
         outcome
     }
 
     /// For the last close. The handle is gone whatever the outcome.
     pub fn release(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.remove(handle)?;
-        // The caller's `close` has returned, and its next lock must not meet these.
-        let departure = Departure::of_open_file(&file.inode, handle);
+        // The caller's `close` has returned already, so its next lock request must wait for these unlocks and not
+        // conflict with them.
+        let unlocks = PendingUnlocks::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
-        departure.finish(&file.inode);
+        unlocks.finish(&file.inode);
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
-        state.note_closed(file.options);
+        state.record_closed(file.options);
         outcome
     }
 }
 
 impl State {
-    fn note_closed(&mut self, options: OpenOptions) {
+    fn record_closed(&mut self, options: OpenOptions) {
         self.opens -= 1;
         self.writable_opens -= u32::from(options.write);
     }
@@ -126,7 +128,7 @@ impl State {
 
 impl Core {
     pub fn open(self: &Arc<Self>, inode: Arc<Inode>, kind: Kind, options: OpenOptions) -> Result<Handle> {
-        // Meta would refuse only the first write, and programs expect to hear now.
+        // Meta would refuse only the first write, but programs expect `open` to fail.
         if options.write && !self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
             return Err(meta::Error::ReadOnly.into());
         }
@@ -137,12 +139,12 @@ impl Core {
         let prepared = self.prepare_to_open(&inode, &mut state, kind, options);
         state.opening -= 1;
         if let Err(error) = prepared {
-            state.note_closed(options);
+            state.record_closed(options);
             return Err(error);
         }
-        let faults_at_open = state.faults.clone();
+        let errors_at_open = state.errors.clone();
         drop(state);
-        Ok(self.handles.insert(OpenFile::new(inode, options, faults_at_open)))
+        Ok(self.handles.insert(OpenFile::new(inode, options, errors_at_open)))
     }
 
     fn prepare_to_open(
@@ -159,7 +161,8 @@ impl Core {
             (wanted, found) if wanted == found => {}
             (Kind::Directory, _) => return Err(Errno::NOTDIR.into()),
             (_, Kind::Directory) => return Err(Errno::ISDIR.into()),
-            // A kernel that lost a race to create the name must look again, and open this by itself.
+            // Another host created a symlink or a special file under this name first. The kernel must look the name up
+            // again.
             _ => return Err(Errno::STALE.into()),
         }
         if options.truncate {
@@ -169,14 +172,14 @@ impl Core {
         Ok(())
     }
 
-    /// The only writer steps down in the commit that publishes its writes, which saves meta a commit and
-    /// the file's next reader a recall. If it goes on writing after all, it asks again.
+    /// If this is the file's only writable handle, the commit that publishes its writes also gives up ownership. That
+    /// saves meta a commit, and the file's next reader a recall. A later write acquires ownership again.
     fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
-        let mut state = file.lock_when_in_touch()?;
+        let mut state = file.lock_in_valid_session()?;
         let steps_down =
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || owner.has_changes());
         if steps_down && state.writable_opens == 1 {
-            if closing == Closing::KernelsFlush && self.propose(&file.inode, &mut state)? {
+            if closing == Closing::KernelFlush && self.propose(&file.inode, &mut state)? {
                 return file.check_safe(&state);
             }
             self.step_down(&file.inode, &mut state)?;
@@ -187,10 +190,11 @@ impl Core {
         file.check_safe(&state)
     }
 
+    /// If this client owns the file, commits its writes and keeps only a cached lease.
     pub fn step_down(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        inode.wait_while(state, |state| state.surrendering)?;
+        inode.wait_while(state, |state| state.is_giving_up_mode)?;
         if state.owner.is_some() {
-            self.surrender(inode, state, AfterCommit::Cache)?;
+            self.give_up_mode(inode, state, AfterCommit::Cache)?;
         }
         Ok(())
     }

@@ -1,12 +1,12 @@
-//! What this client knows about one inode, and the rights under which it knows it.
+//! What this client has cached about one inode, and the leases that cover it.
 //!
 //! Nothing here does I/O. The invariants:
 //!
-//! - A right is used only while the session is valid, and is dropped here *before* meta hears of it.
-//! - `lease_generation` changes whenever a mode ends. Bytes fetched between two looks at the same lease generation, the second
-//!   in a valid session, were covered by the lease throughout.
-//! - A node that is not newer than everything seen for the inode grants nothing.
-//! - Unsynced writes are dropped only together with an entry in the inode's [`Faults`].
+//! - A lease is used only while the session is valid, and is dropped here *before* meta is told.
+//! - `lease_generation` changes whenever a lease mode ends. If it is the same before and after a fetch, and the session
+//!   is valid afterwards, the lease covered the whole fetch.
+//! - A reply grants nothing unless its serial is higher than every serial seen for the inode.
+//! - Unsynced writes are dropped only together with an entry in the inode's [`FileErrors`].
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::data_cache::FileData;
-use crate::handle::faults::Faults;
+use crate::handle::errors::FileErrors;
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
@@ -57,15 +57,16 @@ impl Inode {
 pub(crate) struct State {
     id: InodeId,
     invalidator: Arc<Invalidator>,
-    /// The highest that any node or recall has carried.
+    /// The highest serial in any reply or recall for this inode.
     pub serial: Serial,
     /// Meta keeps the inode alive for this client.
     pub held: bool,
-    /// The latest call at the time when a hold or a right was last refused or given up. The serial must be
-    /// remembered until that call is over.
+    /// The sequence number of the session's latest call when a hold or a lease was last recalled or given up. The inode
+    /// stays cached until all calls up to that number are over, so that `serial` can reject a late grant.
     pub remember_until: u64,
-    /// Each field is exact only under the right that covers it.
+    /// Each field is exact only under the lease that covers it.
     pub attributes: meta::Attributes,
+    /// A symlink's target.
     pub target: Option<Bytes>,
     pub unlinked: bool,
     /// Spares the inode one round of eviction.
@@ -73,6 +74,7 @@ pub(crate) struct State {
     /// A background job is queued or running.
     pub has_task: bool,
 
+    /// Whether this client has the names lease.
     pub names: bool,
     /// The parents and names that are known to lead here. Empty without `names`.
     pub entries: Vec<(InodeId, Name)>,
@@ -90,16 +92,16 @@ pub(crate) struct State {
     pub prefetcher: Prefetcher,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
-    /// The ownership whose last commit is in flight.
-    pub leaving: Option<Epoch>,
-    /// The last ownership that ended. It is never adopted again.
-    pub retired: Epoch,
-    /// When this client last gave its ownership up for another.
-    pub yielded: Moment,
-    /// Someone is giving the mode up. Nobody else may start to use it, or to give it up.
-    pub surrendering: bool,
+    /// The epoch of an ownership that has ended here, while its final commit is in flight.
+    pub committing_epoch: Option<Epoch>,
+    /// The epoch of the last ownership that ended. A late grant of that epoch is ignored.
+    pub ended_epoch: Epoch,
+    /// When this client last gave up ownership because of a recall.
+    pub recalled_at: Moment,
+    /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
+    pub is_giving_up_mode: bool,
     pub shared: SharedUse,
-    /// Appends that have returned and may not be durable. They outlast any mode.
+    /// Appends that have returned and may not be durable. They outlast any lease mode.
     pub pending_appends: PendingAppends,
 
     /// Calls in progress.
@@ -112,10 +114,10 @@ pub(crate) struct State {
     pub opens: u32,
     pub writable_opens: u32,
     pub locks: HeldLocks,
-    pub faults: Faults,
+    pub errors: FileErrors,
 }
 
-/// What has been done under a shared mode.
+/// The state that lasts for as long as a shared lease mode does.
 #[derive(Default)]
 pub(crate) struct SharedUse {
     pub last_used: Moment,
@@ -171,10 +173,10 @@ impl State {
             absent: HashSet::new(),
             prefetcher: Prefetcher::default(),
             owner: None,
-            leaving: None,
-            retired: Epoch(0),
-            yielded: Moment::ZERO,
-            surrendering: false,
+            committing_epoch: None,
+            ended_epoch: Epoch(0),
+            recalled_at: Moment::ZERO,
+            is_giving_up_mode: false,
             shared: SharedUse::default(),
             pending_appends: PendingAppends::default(),
             readers: 0,
@@ -184,7 +186,7 @@ impl State {
             opens: 0,
             writable_opens: 0,
             locks: HeldLocks::default(),
-            faults: Faults::default(),
+            errors: FileErrors::default(),
         }
     }
 
@@ -197,8 +199,8 @@ impl State {
     }
 
     /// The mode is about to end, and must not be used.
-    pub fn is_in_flux(&self) -> bool {
-        self.surrendering
+    pub fn is_mode_ending(&self) -> bool {
+        self.is_giving_up_mode
             || self.owner.as_ref().is_some_and(|owner| owner.has_failed)
             || self.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_failed)
     }
@@ -223,19 +225,22 @@ impl State {
     }
 
     pub fn is_in_use(&self) -> bool {
-        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering || !self.pending_appends.is_empty()
+        self.opens > 0
+            || self.mode.epoch().is_some()
+            || self.is_giving_up_mode
+            || !self.pending_appends.is_empty()
     }
 
     /// Whether the inode must stay in the cache, even without a hold, for a later sync to report dropped writes.
-    pub fn owes_report(&self) -> bool {
-        self.faults.has_unreported() && !self.unlinked
+    pub fn has_error_to_report(&self) -> bool {
+        self.errors.has_unreported() && !self.unlinked
     }
 
     /// Whether a background task may fall due.
     pub fn needs_watching(&self) -> bool {
         self.is_shared()
             || self.owner.is_some()
-            || self.surrendering
+            || self.is_giving_up_mode
             || !self.pending_appends.is_empty()
             || (self.unlinked && self.held)
     }
@@ -244,8 +249,8 @@ impl State {
         self.absent.contains(name) && self.knows_contents()
     }
 
-    /// Notes the outcome of a lookup in this directory that began during `lease_generation`.
-    pub fn note_absent(&mut self, name: &[u8], lease_generation: u64) {
+    /// Records that a lookup in this directory, begun during `lease_generation`, did not find `name`.
+    pub fn record_absent(&mut self, name: &[u8], lease_generation: u64) {
         if self.lease_generation == lease_generation
             && self.knows_contents()
             && self.absent.len() < MAX_ABSENT_NAMES
@@ -254,8 +259,9 @@ impl State {
         }
     }
 
-    /// Takes in the answer to a call that was `sent` at that moment. Returns false if it came too late.
-    pub fn adopt(&mut self, info: &InodeInfo, sent: Moment, floor: Serial) -> bool {
+    /// Applies meta's reply to a call that was `sent` at that moment. Returns false, and changes nothing, if a newer
+    /// reply, a recall or a rejoin has overtaken it.
+    pub fn apply_info(&mut self, info: &InodeInfo, sent: Moment, floor: Serial) -> bool {
         if info.serial <= self.serial || info.serial < floor {
             return false;
         }
@@ -267,15 +273,15 @@ impl State {
         self.target.clone_from(&info.target);
         self.attributes = self.merged(info.attributes);
         if let Some((mode, layout)) = &info.grant {
-            self.adopt_mode(*mode, layout, info, sent);
+            self.apply_grant(*mode, layout, info, sent);
         }
         true
     }
 
-    /// Meta's attributes, but for those that this client knows better.
+    /// Meta's attributes, with this client's size and times where its lease makes those more recent.
     pub fn merged(&self, theirs: meta::Attributes) -> meta::Attributes {
         let ours = &self.attributes;
-        if self.is_directory() || !(self.knows_contents() || self.leaving.is_some()) {
+        if self.is_directory() || !(self.knows_contents() || self.committing_epoch.is_some()) {
             return theirs;
         }
         let (size, allocated_bytes, modified) = (ours.size, ours.allocated_bytes, ours.modified);
@@ -289,13 +295,13 @@ impl State {
         }
     }
 
-    fn adopt_mode(&mut self, mode: LeaseMode, layout: &Layout, info: &InodeInfo, sent: Moment) {
+    fn apply_grant(&mut self, mode: LeaseMode, layout: &Layout, info: &InodeInfo, sent: Moment) {
         let stays_shared =
             self.is_shared() && matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_));
-        // Ignoring a grant is always safe. An owner's state is newer than any node.
-        if self.surrendering
+        // Ignoring a grant is always safe. An owner's own state is newer than any reply.
+        if self.is_giving_up_mode
             || self.owner.is_some()
-            || mode == LeaseMode::Owned(self.retired)
+            || mode == LeaseMode::Owned(self.ended_epoch)
             || ((self.shared_writers > 0 || self.shared.ranges.is_some()) && mode != self.mode)
         {
             return;
@@ -315,7 +321,7 @@ impl State {
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
             self.owner = Some(Box::new(Owner::new(epoch, info.quota_grant)));
-            self.note_durable_eof();
+            self.record_durable_eof();
         }
     }
 
@@ -331,7 +337,7 @@ impl State {
             self.drop_pages();
         }
         if let Some(owner) = self.owner.take() {
-            self.retired = owner.epoch;
+            self.ended_epoch = owner.epoch;
         }
         self.mode = LeaseMode::None;
         self.lease_generation += 1;
@@ -341,13 +347,13 @@ impl State {
         std::mem::take(&mut self.layout)
     }
 
-    /// A release of nothing yet.
+    /// A release that gives up nothing. The caller sets the flags that it needs.
     pub fn release(&self, inode: InodeId) -> Release {
         Release { inode, serial: self.serial, names: false, mode: false, forget: false, abandon: false }
     }
 
-    /// Gives up a write mode under which something may still land, so that meta fences the file.
-    pub fn abandonment(&self, inode: InodeId) -> Release {
+    /// The release of a write mode under which a write may still land. It makes meta fence the file.
+    pub fn abandoning_release(&self, inode: InodeId) -> Release {
         Release { mode: true, abandon: true, ..self.release(inode) }
     }
 
@@ -356,11 +362,11 @@ impl State {
         if self.is_directory() {
             self.end_mode();
         }
-        if self.leaving.is_some() {
+        if self.committing_epoch.is_some() {
             // The new leader will not know of a `Cached` lease that the commit may have left.
             self.lease_generation += 1;
         }
-        let mode = self.leaving.map_or(self.mode, LeaseMode::Owned);
+        let mode = self.committing_epoch.map_or(self.mode, LeaseMode::Owned);
         let is_wanted = self.opens > 0 || self.names || mode != LeaseMode::None;
         self.held &= is_wanted;
         is_wanted.then(|| Claim {
@@ -393,34 +399,34 @@ mod tests {
         }
     }
 
-    fn adopt(state: &mut State, info: InodeInfo) -> bool {
-        state.adopt(&info, Moment::now(), Serial(0))
+    fn apply_info(state: &mut State, info: InodeInfo) -> bool {
+        state.apply_info(&info, Moment::now(), Serial(0))
     }
 
     #[test]
     fn a_grant_that_its_recall_overtook_grants_nothing() {
         let mut state = new_state();
         state.serial = Serial(6);
-        assert!(!adopt(&mut state, info(5, 0, Some(LeaseMode::Cached))));
+        assert!(!apply_info(&mut state, info(5, 0, Some(LeaseMode::Cached))));
         assert!(!state.allows(Want::Read) && !state.names && !state.held);
     }
 
     #[test]
     fn a_grant_from_before_the_last_join_grants_nothing() {
-        assert!(!new_state().adopt(&info(5, 0, Some(LeaseMode::Cached)), Moment::now(), Serial(6)));
+        assert!(!new_state().apply_info(&info(5, 0, Some(LeaseMode::Cached)), Moment::now(), Serial(6)));
     }
 
     #[test]
     fn an_owner_keeps_its_own_size_and_never_returns_to_an_ended_epoch() {
         let mut state = new_state();
         let owned = Some(LeaseMode::Owned(Epoch(3)));
-        adopt(&mut state, info(1, 0, owned));
+        apply_info(&mut state, info(1, 0, owned));
         state.attributes.size = 100;
-        adopt(&mut state, info(2, 0, owned));
-        adopt(&mut state, info(3, 0, None));
+        apply_info(&mut state, info(2, 0, owned));
+        apply_info(&mut state, info(3, 0, None));
         assert_eq!(state.attributes.size, 100);
         state.end_mode();
-        adopt(&mut state, info(4, 0, owned));
+        apply_info(&mut state, info(4, 0, owned));
         assert!(!state.allows(Want::Write));
     }
 
@@ -429,12 +435,12 @@ mod tests {
         let mut state = new_state();
         let mut directory = info(1, 0, Some(LeaseMode::Cached));
         directory.attributes.kind = Kind::Directory;
-        adopt(&mut state, directory.clone());
+        apply_info(&mut state, directory.clone());
         let lease_generation = state.lease_generation;
-        state.note_absent(b"a", lease_generation);
+        state.record_absent(b"a", lease_generation);
         assert!(state.lacks(b"a"));
-        adopt(&mut state, InodeInfo { serial: Serial(2), ..directory });
-        state.note_absent(b"b", lease_generation);
+        apply_info(&mut state, InodeInfo { serial: Serial(2), ..directory });
+        state.record_absent(b"b", lease_generation);
         assert!(!state.lacks(b"a") && !state.lacks(b"b"));
     }
 }

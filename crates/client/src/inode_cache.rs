@@ -1,7 +1,7 @@
 //! The inodes that this client knows, and the names that lead to them.
 //!
-//! There is at most one [`Inode`] for an identifier: it leaves the table only while nobody refers to it.
-//! The index of names is a hint. An entry counts only if its inode, under its lease, lists it too.
+//! There is at most one [`Inode`] for an identifier, because an inode leaves the table only while nobody refers to it.
+//! The index of names is only a hint: an entry is valid only if its inode also lists the name, under a names lease.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ const MAX_ENTRIES_OF_ONE_INODE: usize = 16;
 pub(crate) struct InodeCache {
     inodes: [RwLock<HashMap<InodeId, Arc<Inode>>>; SHARDS],
     entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
-    /// Only a restore changes them, so they need no lease.
+    /// Only a restore changes grafts, so they need no lease.
     grafts: RwLock<HashMap<InodeId, HashMap<Name, VolumeId>>>,
     /// Every inode for which a background task may fall due. Locked after an inode's state, never before.
     watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
@@ -98,6 +98,7 @@ impl InodeCache {
         }
     }
 
+    /// Drops the inode's names lease, and the cached names that lead to it.
     pub fn end_names(&self, id: InodeId, state: &mut State) {
         state.names = false;
         for (parent, name) in state.entries.drain(..) {
@@ -121,8 +122,9 @@ impl InodeCache {
         Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
     }
 
-    /// Evicts what the limits call for, this client's own and each volume's, and returns the releases that meta must be sent.
-    pub fn sweep(&self) -> Vec<Release> {
+    /// Evicts idle inodes beyond this client's limit and beyond each volume's, and returns the releases to send to
+    /// meta.
+    pub fn evict(&self) -> Vec<Release> {
         let mut releases = Vec::new();
         for shard in &self.inodes {
             let mut shard = shard.write();
@@ -131,12 +133,14 @@ impl InodeCache {
             shard.retain(|_, inode| {
                 !is_idle(inode) || {
                     let state = inode.state.lock();
-                    state.held || state.owes_report() || inode.session.settled() <= state.remember_until
+                    state.held
+                        || state.has_error_to_report()
+                        || inode.session.oldest_in_flight() <= state.remember_until
                 }
             });
             let mut excess = shard.len().saturating_sub(MAX_INODES / SHARDS);
             let mut by_volume = excess_by_volume(shard.values());
-            // The first round spares what was used since the last sweep.
+            // The first pass spares the inodes that were used since the last eviction.
             for inode in shard.values().chain(shard.values()).filter(|inode| is_idle(inode)) {
                 if excess == 0 && by_volume.is_empty() {
                     break;
@@ -156,7 +160,7 @@ impl InodeCache {
     }
 }
 
-/// How many of a shard's inodes each volume wants back, if any.
+/// For each volume that is over its limit on holds in this shard, how many inodes are in excess.
 fn excess_by_volume<'a>(inodes: impl Iterator<Item = &'a Arc<Inode>>) -> Vec<(VolumeId, usize)> {
     let mut counts: Vec<(&Session, usize)> = Vec::new();
     for inode in inodes {

@@ -1,4 +1,4 @@
-//! Gives a stalled caller a way out.
+//! Lets a signal or a cancellation end a call that is waiting.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -17,17 +17,18 @@ thread_local! {
     static CURRENT: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
-/// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`. A change that may
-/// already be on its way to meta is never interrupted; a write or an append to a shared file may be, and may still land.
+/// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`. A change that may already be on its
+/// way to meta is never interrupted; a write or an append to a shared file may be, and may still land.
 #[derive(Clone, Debug, Default)]
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    /// Runs `call`, during which this thread's waits heed [`Interrupt::raise`].
+    /// Runs `call`. Its waits on this thread end with `EINTR` once [`Interrupt::raise`] has been called.
     pub fn guard<T>(&self, call: impl FnOnce() -> T) -> T {
         with_current(Some(self.clone()), call)
     }
 
+    /// Interrupts the guarded calls, within about 50 ms. It cannot be undone.
     pub fn raise(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
@@ -49,7 +50,7 @@ pub(crate) fn shielded<T>(call: impl FnOnce() -> T) -> T {
     with_current(None, call)
 }
 
-/// For a thread that works on this one's behalf.
+/// This thread's interrupt, to pass to a thread that works on its behalf.
 pub(crate) fn current() -> Interrupt {
     CURRENT.with_borrow(Clone::clone).unwrap_or_default()
 }

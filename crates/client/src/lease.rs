@@ -1,4 +1,4 @@
-//! Getting rights from meta, and giving them back.
+//! Getting leases from meta, and giving them back.
 //!
 //! Functions that take a [`Guard`] may unlock it while they wait, and return with it locked.
 
@@ -17,21 +17,22 @@ use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::finish_merging;
 use crate::{Error, Result};
 
-/// How long a recall waits for a read in progress, or for the grant that it overtook. Either could simply
-/// be redone, but under steady contention it would then be redone for ever.
+/// How long a recall waits for a read in progress, or for a grant that it overtook. The read or the request could
+/// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
 
 impl Core {
     /// Returns once the state allows what is wanted, in a valid session.
     pub fn lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, want: Want) -> Result<()> {
         loop {
-            inode.wait_while(state, State::is_in_flux)?;
+            inode.wait_while(state, State::is_mode_ending)?;
             if !state.allows(want) {
-                // Meta would recall a mode that is in the way. Offering it saves the round trip.
+                // Meta would recall a conflicting mode. Releasing it with the request saves that round trip.
                 let is_in_the_way =
                     state.mode == LeaseMode::Cached || (want == Want::Own && state.is_shared());
-                let release =
-                    is_in_the_way.then(|| self.surrender(inode, state, AfterCommit::Release)).transpose()?;
+                let release = is_in_the_way
+                    .then(|| self.give_up_mode(inode, state, AfterCommit::Release))
+                    .transpose()?;
                 self.acquire(inode, state, want, release)?;
             } else if inode.session.is_valid() {
                 return Ok(());
@@ -41,7 +42,7 @@ impl Core {
         }
     }
 
-    /// Asks once. The answer may come too late to grant anything.
+    /// Asks meta once. The reply grants nothing if a recall has overtaken it, so the caller must check the state again.
     pub fn acquire(
         &self,
         inode: &Arc<Inode>,
@@ -52,7 +53,7 @@ impl Core {
         self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want }, release)
     }
 
-    /// As [`Self::acquire`], for any operation that is answered with the inode's node.
+    /// As [`Self::acquire`], for any operation that is answered with an [`InodeInfo`].
     pub fn ask_for_info(
         &self,
         inode: &Arc<Inode>,
@@ -65,38 +66,39 @@ impl Core {
             Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
         state.acquirers -= 1;
         inode.changed.notify_all();
-        // `fstat` comes without a handle, but an open file has no path to resolve again either.
+        // `ESTALE` asks the kernel to resolve the path again, which it cannot do for an open file. `fstat` names no
+        // handle, so we check for any open.
         let is_open = state.opens > state.opening;
         let answer = answer
             .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
         let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
-        self.adopt(inode, state, &info, ticket.sent);
+        self.apply_info(inode, state, &info, ticket.sent);
         Ok(info)
     }
 
-    pub fn adopt(&self, inode: &Arc<Inode>, state: &mut State, info: &InodeInfo, sent: Moment) -> bool {
-        let adopted = state.adopt(info, sent, inode.session.floor());
+    pub fn apply_info(&self, inode: &Arc<Inode>, state: &mut State, info: &InodeInfo, sent: Moment) -> bool {
+        let is_applied = state.apply_info(info, sent, inode.session.floor());
         self.inodes.watch(inode, state);
-        adopted
+        is_applied
     }
 
-    /// Ends the use of the mode, publishing what was written under it; an owner goes on as `then` says.
-    /// Failures to write go to the handles. Returns the release that tells meta.
-    pub fn surrender(
+    /// Stops using the lease mode, and publishes what was written under it. For an owner, `then` says which lease
+    /// remains. Write failures are recorded for the handles to report. Returns the release to send to meta.
+    pub fn give_up_mode(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         then: AfterCommit,
     ) -> Result<Release> {
-        inode.wait_while(state, |state| state.surrendering)?;
-        state.surrendering = true;
-        let outcome = self.finish_using(inode, state, then);
-        state.surrendering = false;
+        inode.wait_while(state, |state| state.is_giving_up_mode)?;
+        state.is_giving_up_mode = true;
+        let outcome = self.flush_and_end_mode(inode, state, then);
+        state.is_giving_up_mode = false;
         inode.changed.notify_all();
         outcome.map(|()| Release { mode: true, ..state.release(inode.id) })
     }
 
-    fn finish_using(
+    fn flush_and_end_mode(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -110,8 +112,8 @@ impl Core {
         self.publish(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         if state.shared.in_doubt {
-            // Meta must fence the file, so it must hear of this before any ordinary release.
-            let release = state.abandonment(inode.id);
+            // Meta must fence the file, so this release must reach it before any ordinary release.
+            let release = state.abandoning_release(inode.id);
             state.lease_generation += 1;
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
@@ -119,11 +121,12 @@ impl Core {
         Ok(())
     }
 
-    /// Gives up, before a call of our own, what meta would otherwise have to recall and is cheap to give.
-    pub fn offer(&self, inode: &Inode, names: bool, mode: bool) -> Option<Release> {
+    /// Before a call of our own that would make meta recall them, drops the names lease or a cached mode that is not in
+    /// use. Returns the release to send with that call.
+    pub fn release_early(&self, inode: &Inode, names: bool, mode: bool) -> Option<Release> {
         let mut state = inode.state.lock();
         let names = names && state.names;
-        let mode = mode && state.mode == LeaseMode::Cached && state.readers == 0 && !state.surrendering;
+        let mode = mode && state.mode == LeaseMode::Cached && state.readers == 0 && !state.is_giving_up_mode;
         if names {
             self.inodes.end_names(inode.id, &mut state);
         }
@@ -140,11 +143,11 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
             finish_merging(&mut state);
             let was_owner = state.owner.is_some();
-            if self.surrender(inode, &mut state, AfterCommit::Release).is_err() {
+            if self.give_up_mode(inode, &mut state, AfterCommit::Release).is_err() {
                 return;
             }
             if was_owner {
-                state.yielded = Moment::now();
+                state.recalled_at = Moment::now();
             }
         }
         state.serial = state.serial.max(recall.serial);
@@ -163,7 +166,8 @@ impl Core {
         inode.session.release(&[release]);
     }
 
-    /// The session was silent past its lease, so others may have changed whatever it only read.
+    /// The session has expired, so other hosts may have changed what this client cached. Write modes stay: meta lists
+    /// the lost ones in its reply to the join.
     fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
         self.inodes.end_names(inode.id, &mut state);
@@ -172,21 +176,21 @@ impl Core {
         }
     }
 
-    /// Meta no longer knows of any right of ours on the inode, nor `with_locks` of any lock.
-    fn void(&self, inode: &Inode, with_locks: bool) {
+    /// Drops every lease on the inode, because meta has revoked them. `with_locks` says that the locks are lost too.
+    fn revoke_leases(&self, inode: &Inode, with_locks: bool) {
         let mut state = inode.state.lock();
         if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
-            state.faults.lose();
+            state.errors.lose();
         }
         if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
             || state.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
         {
-            state.faults.note_dropped_writes();
+            state.errors.record_dropped_writes();
         }
         if state.mode.epoch().is_some() {
             // If it was only a lock that was lost, meta still counts us as a writer.
-            let (session, release) = (inode.session.clone(), state.abandonment(inode.id));
+            let (session, release) = (inode.session.clone(), state.abandoning_release(inode.id));
             self.recalls.run(move || session.release(&[release]));
         }
         if with_locks {
@@ -209,15 +213,15 @@ impl LeaseHolder for Core {
         let claims = Vec::from_iter(inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)));
         let mut appends = Vec::new();
         for inode in &inodes {
-            appends.extend(inode.state.lock().pending_appends.unwritten(inode.id));
+            appends.extend(inode.state.lock().pending_appends.for_join(inode.id));
         }
         let (joined, sent) = join(&claims, &appends)?;
-        // An earlier answer that told of an expiry may have been lost, so our own clock counts too.
+        // An earlier reply that reported an expiry may have been lost, so our own clock counts too.
         if joined.expired || !session.is_valid() {
             inodes.iter().for_each(|inode| self.expire_leases(inode));
         }
         for inode in joined.lost.iter().filter_map(|&id| self.inodes.get(id)) {
-            self.void(&inode, joined.unlocked.contains(&inode.id));
+            self.revoke_leases(&inode, joined.unlocked.contains(&inode.id));
         }
         Ok((joined, sent))
     }
@@ -234,8 +238,8 @@ impl LeaseHolder for Core {
             }
             Notice::QuerySize { serial, .. } => {
                 let state = inode.state.lock();
-                let is_newer =
-                    state.owner.as_ref().is_some_and(|owner| !owner.has_failed) || state.leaving.is_some();
+                let is_newer = state.owner.as_ref().is_some_and(|owner| !owner.has_failed)
+                    || state.committing_epoch.is_some();
                 let status = is_newer.then(|| (state.attributes.size, state.attributes.modified));
                 drop(state);
                 let _ = inode.session.call(Operation::ReportSize {
@@ -249,11 +253,11 @@ impl LeaseHolder for Core {
 
     fn end_session(&self, volume: VolumeId) {
         for inode in self.inodes.of(volume) {
-            self.void(&inode, true);
+            self.revoke_leases(&inode, true);
             let mut state = inode.state.lock();
             if !std::mem::take(&mut state.pending_appends).is_empty() {
-                state.faults.lose();
-                state.faults.note_dropped_writes();
+                state.errors.lose();
+                state.errors.record_dropped_writes();
             }
         }
         self.inodes.name_filters.lock().forget(volume);

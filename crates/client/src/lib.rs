@@ -1,17 +1,27 @@
 //! Catena's file system as a library: inodes and handles, blocking calls, any number of threads.
 //!
-//! Names, sizes and layouts come from meta and are cached under leases. Bytes go straight between the
-//! caller and the chains. What a call may do by itself depends on the mode of the file's lease:
+//! Names, sizes and layouts come from meta and are cached under leases. File data goes straight between the caller and
+//! the chains. What a call may do without asking meta depends on the file's lease mode:
 //!
 //! | Mode   | Reads                                   | Writes                                        |
 //! |--------|-----------------------------------------|-----------------------------------------------|
-//! | cached | from this host's cache or from chains   | first get another mode                        |
+//! | cached | from this host's cache or from chains   | must first get another mode                   |
 //! | owned  | from chains, overlaid with dirty bytes  | buffered; new chunks are placed late, hedged  |
 //! | shared | from chains; meta knows holes and the end | through to the chains before they return    |
 //!
-//! While a leader or a chain is unavailable, calls stall; they do not fail. Permissions are not checked
-//! here: a mount has the kernel do that, and the Python package does it itself. Meta adds the checks that a race could
-//! defeat, for calls that name a [`Requester`].
+//! While a leader or a chain is unavailable, calls stall; they do not fail.
+//!
+//! The client does not check permissions: a mount has the kernel do that, and the Python package checks them itself.
+//! For calls that name a [`Requester`], meta also makes the checks that a concurrent rename could otherwise defeat.
+//!
+//! The modules, from the bottom up:
+//!
+//! - `session` keeps a session with each volume's meta leader, and `chunk_io` reads and writes chunks.
+//! - `inode` is one file's cached state, `inode_cache` the table of inodes, and `handle` the table of open files.
+//! - `lease` gets leases and gives them back. `data_cache` caches file data under those leases.
+//! - `names`, `attributes`, `file`, `locks`, `read` and `write` implement the calls of [`Client`].
+//! - `client` assembles the parts, `maintenance` runs the background tasks, and `proxy` shares one client among a
+//!   host's processes.
 
 mod attributes;
 mod budget;
@@ -48,7 +58,8 @@ pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, Reader, serve_proxy};
 pub use write::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
 
-/// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.
+/// The state machines with which a file's owner binds new chunks to chains. They do no I/O, so the simulator runs them
+/// too.
 pub mod binding {
     pub use crate::write::outbox::{ChunkBuffer, Outbox, may_move};
     pub use crate::write::race::{MAX_COPIES_AT_ONCE, Placed, Race};

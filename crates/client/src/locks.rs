@@ -20,8 +20,8 @@ impl Client {
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
-                    // If the session expired before this answer was read, another host may have the lock
-                    // by now, and the join that followed claimed nothing. Asking again settles it.
+                    // If the session expired before this reply was read, the rejoin did not claim the lock, and another
+                    // host may have it by now. The floor shows whether there was a rejoin, and then we ask again.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
                     let mut state = inode.state.lock();
                     if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
@@ -33,7 +33,7 @@ impl Client {
         }
     }
 
-    /// A lock that stands in the way of this one.
+    /// Returns a lock that conflicts with `lock`, if there is any.
     pub fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
         let inode = &self.core.handles.get(handle)?.inode;
         match inode.session.call(Operation::TestLock { inode: inode.id, lock: lock.into() })? {
@@ -43,22 +43,23 @@ impl Client {
     }
 }
 
-/// Waits for the unlocks that are on their way, which could undo this lock or stand in its way. Returns the
-/// holder's count of closes.
+/// Waits for the unlocks in flight, which could undo this lock or conflict with it. Returns the holder's count of
+/// closes.
 fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
     let mut state = inode.state.lock();
-    let awaited = [&state.locks.leaving[..], &[(lock.family, lock.owner)]].concat();
-    inode
-        .wait_while(&mut state, |state| awaited.iter().any(|holder| state.locks.leaving.contains(holder)))?;
+    let awaited = [&state.locks.unlocking[..], &[(lock.family, lock.owner)]].concat();
+    inode.wait_while(&mut state, |state| {
+        awaited.iter().any(|holder| state.locks.unlocking.contains(holder))
+    })?;
     state.locks.before_asking(handle, lock);
     Ok(state.locks.closes(lock))
 }
 
-/// The unlocks that a close owes to meta. New locks on the file wait until it is finished.
+/// The unlocks that a close must send to meta. New lock requests on the file wait until they have been sent.
 #[must_use]
-pub(crate) struct Departure(Vec<(Holder, Ranges)>);
+pub(crate) struct PendingUnlocks(Vec<(Holder, Ranges)>);
 
-impl Departure {
+impl PendingUnlocks {
     /// Closing any descriptor of a file drops all of the process's POSIX locks on it.
     pub fn of_process(inode: &Inode, owner: u64) -> Self {
         Self(inode.state.lock().locks.close(|holder, _| holder == (LockFamily::Posix, owner)))
@@ -73,13 +74,13 @@ impl Departure {
         for (holder @ (family, owner), ranges) in self.0 {
             for (start, end) in ranges.into_iter().map(RangeInclusive::into_inner) {
                 let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start, end }.into();
-                // It fails only if the lock is gone already, with the file or with the session.
+                // An unlock fails only if the lock is gone already, with the file or with the session.
                 let _ = interrupt::shielded(|| {
                     inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
                 });
             }
-            let leaving = &mut inode.state.lock().locks.leaving;
-            leaving.iter().position(|left| *left == holder).map(|position| leaving.swap_remove(position));
+            let unlocking = &mut inode.state.lock().locks.unlocking;
+            unlocking.iter().position(|left| *left == holder).map(|position| unlocking.swap_remove(position));
             inode.changed.notify_all();
         }
     }

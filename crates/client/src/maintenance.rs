@@ -13,7 +13,7 @@ pub(crate) const TASK_THREADS: usize = 32;
 pub(crate) const RECALL_THREADS: usize = 256;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Writes that nobody syncs are made durable after this long.
-const UNSYNCED_LIMIT: Duration = Duration::from_secs(5);
+const MAX_UNSYNCED_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 enum Task {
@@ -29,22 +29,22 @@ impl Core {
         while !self.sessions.is_stopped() {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
-            self.tend_stalls(now);
+            self.compensate_for_stalls(now);
             self.tasks.grow_for_stuck_jobs(TASK_THREADS);
             self.recalls.grow_for_stuck_jobs(RECALL_THREADS);
             self.data.grow_for_stuck_jobs();
             self.inodes.invalidator.grow_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
-            self.inodes.watched().into_iter().for_each(|inode| self.tend(inode, now));
+            self.inodes.watched().into_iter().for_each(|inode| self.maintain_inode(inode, now));
             for file in self.handles.all() {
                 self.data.record_finished_runs(&mut file.inode.state.lock().data, None, now);
             }
             self.data.expire_unread(now);
-            self.give_back(self.inodes.sweep());
+            self.give_back(self.inodes.evict());
         }
     }
 
-    fn tend(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
+    fn maintain_inode(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
         let mut state = inode.state.lock();
         state.drop_lagging_pages(now);
         if !state.needs_watching() {
@@ -57,14 +57,14 @@ impl Core {
         }
     }
 
-    /// Errors go to the handles, or mean that the client has stopped.
+    /// Errors are ignored here: they have been recorded for the handles, or they mean that the client has stopped.
     fn do_task(self: &Arc<Self>, inode: &Arc<Inode>) {
         let mut state = inode.state.lock();
         let release = match due_task(&state, Moment::now()) {
             Some(Task::Sync) => self.sync(inode, &mut state).ok().and(None),
             Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
             Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
-            Some(Task::LeaveSharing) => self.surrender(inode, &mut state, AfterCommit::Release).ok(),
+            Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).ok(),
             Some(Task::Forget) => Some(self.inodes.forget(inode, &mut state)),
             None => None,
         };
@@ -86,20 +86,22 @@ impl Core {
 }
 
 fn due_task(state: &State, now: Moment) -> Option<Task> {
-    if state.surrendering {
+    if state.is_giving_up_mode {
         return None;
     }
-    // A writer that goes on appending hears of its earlier records as it goes.
+    // While a writer goes on appending, each reply tells it which earlier records are durable.
     if state.pending_appends.since().is_some_and(|since| now - since > INTERVAL) {
         return Some(Task::AwaitAppends);
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),
-        Some(owner) => owner.unsynced_since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Task::Sync),
+        Some(owner) => {
+            owner.unsynced_since.filter(|&since| now - since > MAX_UNSYNCED_AGE).map(|_| Task::Sync)
+        }
         None if state.is_shared() => {
             let is_idle = state.shared_writers == 0 && now - state.shared.last_used > meta::SHARED_IDLE;
             let since = state.shared.ranges.as_ref().and_then(|ranges| ranges.held_since);
-            let sync = since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Task::Sync);
+            let sync = since.filter(|&since| now - since > MAX_UNSYNCED_AGE).map(|_| Task::Sync);
             (is_idle || state.shared.in_doubt).then_some(Task::LeaveSharing).or(sync)
         }
         None => (state.unlinked && state.held && !state.is_in_use()).then_some(Task::Forget),

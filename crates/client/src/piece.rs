@@ -1,4 +1,4 @@
-//! Cuts a range of a file at the boundaries of its chunks.
+//! Splits a range of a file at the boundaries of its chunks.
 
 use std::ops::Range;
 
@@ -23,7 +23,7 @@ impl Piece {
         self.index * CHUNK + u64::from(self.offset)
     }
 
-    /// Where it lies in a buffer that stands for the file from `origin` on.
+    /// The piece's position in a buffer that holds the file from offset `origin` on.
     pub fn in_buffer(self, origin: u64) -> Range<usize> {
         let start = (self.start() - origin) as usize;
         start..start + self.length as usize

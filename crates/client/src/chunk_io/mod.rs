@@ -1,6 +1,7 @@
 //! Reads and writes of chunks, retried for as long as an outage lasts.
 //!
-//! This layer knows nothing of inodes, leases or buffered writes. Its callers must hold the lease that covers a transfer.
+//! This layer knows nothing of inodes, leases or buffered writes. Its callers must hold the lease that covers a
+//! transfer.
 
 mod relay;
 
@@ -103,8 +104,9 @@ impl ChunkIo {
         Ok(stored_end)
     }
 
-    /// For a shared file only: the servers' caches are enough for one that nobody is writing.
-    pub fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
+    /// As [`Self::fetch`], but this host's concurrent readers of the piece share one fetch. For shared files only: the
+    /// caches are enough for a file that nobody is writing.
+    pub fn fetch_coalesced(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
         let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
         let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
         complete(&mut request, outcome).map(drop)
@@ -126,7 +128,7 @@ impl ChunkIo {
     }
 }
 
-/// Adds the zeros that lie past the end of the chunk, and returns how many bytes came before them.
+/// Zero-fills the buffer past the end of the chunk, and returns how many bytes the chunk supplied.
 fn complete(request: &mut Request<'_>, outcome: Outcome) -> Result<usize> {
     let Outcome::Filled { bytes, .. } = outcome else {
         return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));

@@ -1,5 +1,6 @@
-//! Uses the meta leader as a relay to a chain that this host cannot reach, so that other hosts do not wait for the cut
-//! to end. That covers all writes, and the reads which hold back a flush. Other reads wait: they would fill meta's link.
+//! Uses the meta leader as a relay to a chain that this host cannot reach, so that other hosts that need its files do
+//! not wait for the partition to end. All writes are relayed, and so are the reads that a flush depends on. Other reads
+//! wait, because they would saturate meta's link.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use super::ChunkIo;
 use crate::piece::Piece;
 use crate::{Error, Result, interrupt};
 
-/// They share a connection with this host's other calls to meta, which must not queue behind a whole checkpoint.
+/// Relayed chunks share a connection with this host's other calls to meta, which must not queue behind a whole
+/// checkpoint.
 pub(super) const MAX_RELAYED_CHUNKS: usize = 4;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -66,7 +68,7 @@ impl ChunkIo {
         }
     }
 
-    /// One attempt. Nothing means that it may be tried again.
+    /// Makes one attempt. `None` means that the caller may retry.
     fn ask_relay(
         &self,
         volume: VolumeId,
@@ -76,7 +78,7 @@ impl ChunkIo {
     ) -> Option<meta::Response> {
         let session = self.sessions.get(volume)?;
         let mut exchange = std::pin::pin!(async {
-            let _turn = if is_bulk { self.relay_permits.acquire().await.ok() } else { None };
+            let _permit = if is_bulk { self.relay_permits.acquire().await.ok() } else { None };
             session.ask_once(request).await
         });
         // The caller's `is_wanted` may block, so it runs outside the runtime.

@@ -37,8 +37,9 @@ impl Extent {
         Buffer::allocated_for(self.length())
     }
 
-    /// Returns true to the first caller, who must call [`Self::complete`]. A reader claims what it needs even if that
-    /// was meant for a background thread, so it never waits in a queue behind another file's stalled fetches.
+    /// Returns true to the first caller, who must call [`Self::complete`]. A reader fetches an extent that it needs
+    /// even if the extent was queued for a background thread, so it never waits in a queue behind another file's
+    /// stalled fetches.
     pub fn begin_fetch(&self) -> bool {
         let mut progress = self.progress.lock();
         let is_first = matches!(*progress, Progress::NotStarted);

@@ -1,7 +1,7 @@
 //! The host's cache of file bytes, which also reads ahead. All handles of a client share it.
 //!
 //! It holds only files in the *cached* mode, which nobody can change while this client's lease lasts. Its bytes are
-//! filed under the lease that they were fetched with, and are dropped when that lease ends. The cache itself never
+//! indexed by the lease that they were fetched with, and are dropped when that lease ends. The cache itself never
 //! decides that bytes are current: [`crate::read`] checks the lease after it has them, whether they came from here or
 //! from a server. A host that was paused past its lease therefore returns nothing stale.
 //!
@@ -37,7 +37,8 @@ const GROWTH_THREADS: usize = 4;
 /// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
 const MIN_UNCOPIED_BYTES: u64 = 512 << 10;
 
-/// Who a read is for. All share what the cache holds and are read ahead.
+/// Where a read comes from, which decides whether its bytes are cached. Every kind is served from the cache and is read
+/// ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadKind {
     /// An ordinary read. Its bytes are kept if there is room.
@@ -73,7 +74,7 @@ pub(crate) struct FileData {
     pattern: FilePattern,
 }
 
-/// Stands for a file's extents, and removes them when it is dropped.
+/// Owns the extents that were fetched under one lease, and removes them when it is dropped.
 struct Leased {
     cache: Arc<DataCache>,
     id: LeaseId,
@@ -137,12 +138,12 @@ impl DataCache {
             let cache = self.clone();
             self.growers.run(move || {
                 Buffer::prefault_into_pool(bytes);
-                cache.with(|store, _| store.note_grown(bytes));
+                cache.with(|store, _| store.record_grown(bytes));
             });
         }
     }
 
-    /// Learns from the file's runs that have gone quiet, and from those of a handle that is being `closed`.
+    /// Records the lengths of the file's idle runs, and of the runs of a handle that is being `closed`.
     pub fn record_finished_runs(&self, file: &mut FileData, closed: Option<Handle>, now: Moment) {
         self.with(|_, host| file.pattern.record_finished(closed, now, host));
     }
@@ -155,16 +156,16 @@ impl DataCache {
         read: &Read,
     ) -> (Plan, Retention) {
         self.with(|store, host| {
-            let forecast = pattern.observe(read, host);
+            let prediction = pattern.observe(read, host);
             let retention = match wanted.read_kind {
                 ReadKind::Direct => Retention::Never,
-                _ if forecast.is_followed => Retention::Urgent,
-                _ if forecast.repeats_a_load => Retention::IfRoom,
+                _ if prediction.is_followed => Retention::Urgent,
+                _ if prediction.repeats_a_load => Retention::IfRoom,
                 _ => Retention::IfCheap,
             };
             let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES;
             let may_bypass = retention == Retention::Never || is_large_copy;
-            (Planner { store, lease, read, forecast: &forecast }.plan(pattern, may_bypass), retention)
+            (Planner { store, lease, read, prediction: &prediction }.plan(pattern, may_bypass), retention)
         })
     }
 

@@ -1,10 +1,10 @@
 //! Learns how a file is read, and decides how far to read ahead. Nothing here does I/O or reads a clock.
 //!
-//! A *run* is a series of reads, each of which starts at or near the end of the one before. A data loader that reads
-//! a 3 MiB sample in small calls makes a run of 3 MiB, and whatever is fetched beyond that is wasted. So the lengths
-//! of finished runs are recorded, and **a byte is fetched ahead only if four in five similar runs went on to read
-//! it**. This one rule reads far ahead of programs that stream whole files, stops near the end of a sample, and fetches
-//! nothing extra for random reads. A file with too few recorded runs is judged by those of the whole host.
+//! A *run* is a series of reads, each of which starts at or near the end of the one before. A data loader that reads a
+//! 3 MiB sample in small calls makes a run of 3 MiB, and whatever is fetched beyond that is wasted. So the lengths of
+//! finished runs are recorded, and **a byte is fetched ahead only if four in five similar runs went on to read it**.
+//! This one rule reads far ahead of programs that stream whole files, stops near the end of a sample, and fetches
+//! nothing extra for random reads. A file with too few recorded runs uses those of the whole host.
 //!
 //! Reads that go backwards, or forwards with wide gaps, make no run. If they keep a constant *stride*, one more is
 //! fetched ahead for every five that have kept it.
@@ -23,15 +23,15 @@ const MAX_RUNS_OF_A_FILE: usize = 32;
 const MAX_RECORDED_RUNS: usize = 64;
 /// One run in this many may end before the bytes that were fetched for it.
 const ODDS: usize = 5;
-/// A file's own record counts once it has this many similar runs.
-const CONVINCING_RUNS: usize = 12;
+/// A file's own history is used once it has this many similar runs.
+const MIN_RUNS_OF_A_FILE: usize = 12;
 /// A run with no reads for this long is recorded as finished.
-const IDLE_LIMIT: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Runs of this length over the same bytes, and no further apart than this, are taken for the ranks of one job.
 const LOAD_BYTES: u64 = 64 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(10);
 
-/// One read, already cut at the end of the file.
+/// One read, already limited to the end of the file.
 pub(super) struct Read {
     pub range: Range<u64>,
     pub file_size: u64,
@@ -50,7 +50,7 @@ impl Read {
 
 /// What a read's run suggests.
 #[derive(Debug, Default)]
-pub(super) struct Forecast {
+pub(super) struct Prediction {
     /// How many bytes after the read are likely to be read too.
     pub ahead: u64,
     /// If present, `ahead` is zero.
@@ -111,7 +111,7 @@ struct Run {
     /// The part of the span that was jumped over.
     skipped: u64,
     /// Where read-ahead has got to.
-    ordered_to: u64,
+    prefetched_to: u64,
     steps: Steps,
     began: Moment,
     last_read: Moment,
@@ -120,21 +120,21 @@ struct Run {
 
 /// The classes and lengths of the latest finished runs.
 #[derive(Default)]
-struct Record(VecDeque<(Class, u32)>);
+struct History(VecDeque<(Class, u32)>);
 
 /// The finished runs of all files.
 #[derive(Default)]
-pub(super) struct HostPattern(HashMap<Class, Record>);
+pub(super) struct HostPattern(HashMap<Class, History>);
 
-/// The runs of one file. It outlasts handles and leases.
+/// The runs of one file. They outlast handles and leases.
 #[derive(Default)]
 pub(super) struct FilePattern {
     /// The most recently used is last.
     runs: Vec<Run>,
-    record: Record,
+    record: History,
 }
 
-impl Record {
+impl History {
     fn add(&mut self, class: Class, length: u64) {
         if self.0.len() == MAX_RECORDED_RUNS {
             self.0.pop_front();
@@ -143,13 +143,13 @@ impl Record {
     }
 
     /// Of the runs that reached `length`, how much further four in five went. `None` if they are too few.
-    fn likely_rest(&self, class: Class, length: u64, least_runs: usize) -> Option<u64> {
+    fn likely_rest(&self, class: Class, length: u64, min_runs: usize) -> Option<u64> {
         let (mut longer, mut count) = ([0; MAX_RECORDED_RUNS], 0);
         for &(_, other) in self.0.iter().filter(|run| run.0 == class && u64::from(run.1) >= length) {
             longer[count] = other;
             count += 1;
         }
-        let rank = ((count + 1) / ODDS).checked_sub(1).filter(|_| count >= least_runs)?;
+        let rank = ((count + 1) / ODDS).checked_sub(1).filter(|_| count >= min_runs)?;
         Some(u64::from(*longer[..count].select_nth_unstable(rank).1) - length)
     }
 }
@@ -167,7 +167,7 @@ impl Run {
             span: read.range.clone(),
             length: 0,
             skipped: 0,
-            ordered_to: 0,
+            prefetched_to: 0,
             steps: Steps::default(),
             began: read.now,
             last_read: read.now,
@@ -180,9 +180,9 @@ impl Run {
         let Range { start, end } = read.range;
         let slack = (4 * (end - start)).clamp(2 * BLOCK, 16 * BLOCK) + (self.length / 8).min(128 * BLOCK);
         self.handle == read.handle
-            && read.now - self.last_read < IDLE_LIMIT
+            && read.now - self.last_read < IDLE_TIMEOUT
             && start >= self.span.start.max(self.span.end.saturating_sub(slack))
-            && start < self.ordered_to.max(self.span.end + slack)
+            && start < self.prefetched_to.max(self.span.end + slack)
     }
 
     fn extend(&mut self, read: &Read) {
@@ -203,7 +203,7 @@ impl Run {
     }
 
     /// A run that has been recorded may still go on, for instance in a program that opens the file for each read.
-    fn record(&mut self, length: u64, file: &mut Record, host: &mut HostPattern) {
+    fn record(&mut self, length: u64, file: &mut History, host: &mut HostPattern) {
         if !std::mem::replace(&mut self.is_recorded, true) {
             file.add(self.class, length);
             host.0.entry(self.class).or_default().add(self.class, length);
@@ -213,12 +213,12 @@ impl Run {
 
 impl FilePattern {
     /// Adds a read to the run that it continues, or begins a run with it.
-    pub fn observe(&mut self, read: &Read, host: &mut HostPattern) -> Forecast {
+    pub fn observe(&mut self, read: &Read, host: &mut HostPattern) -> Prediction {
         let steps = self.runs.iter().rfind(|run| run.handle == read.handle).map(|run| run.steps);
         let mut run = self.take_run(read, host);
         let length_before = run.steps.length;
         run.steps = steps.unwrap_or_default().next(&read.range);
-        // A sample that is cut into equal calls, by its program or by the kernel, ends with a shorter one.
+        // A sample that is split into equal calls, by its program or by the kernel, ends with a shorter one.
         let looks_last = run.steps.length < length_before && read.handle.is_some();
         let is_at_front = read.range.end == run.span.end && run.is_dense();
         let stride = run.steps.stride().filter(|stride| stride.bytes < 0 || !is_at_front || run.length == 0);
@@ -229,7 +229,7 @@ impl FilePattern {
             (run.span.start + 1..=read.range.start).contains(&other.span.end)
                 && other.length > 0
                 && other.last_read >= run.began
-                && read.now - other.last_read < IDLE_LIMIT
+                && read.now - other.last_read < IDLE_TIMEOUT
         };
         let is_followed = self.runs.iter().any(is_behind);
         let repeats_a_load = self.runs.iter().any(|other| {
@@ -238,20 +238,21 @@ impl FilePattern {
                 && read.now - other.last_read < LOAD_INTERVAL
         });
         if run.span.end == read.file_size && (run.length > 0 || run.class.starts_the_file) {
-            // It would have gone on in a longer file.
+            // The run reached the end of the file, and would probably have gone on in a longer file.
             run.record((2 * run.length).max(32 * BLOCK), &mut self.record, host);
         }
         let age = read.now - run.began;
         self.runs.push(run);
-        Forecast { ahead, stride, age, is_followed, repeats_a_load }
+        Prediction { ahead, stride, age, is_followed, repeats_a_load }
     }
 
-    /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than before.
+    /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than
+    /// before.
     pub fn advance_read_ahead(&mut self, offset: u64) -> bool {
         self.runs
             .last_mut()
-            .filter(|run| run.ordered_to < offset)
-            .map(|run| run.ordered_to = offset)
+            .filter(|run| run.prefetched_to < offset)
+            .map(|run| run.prefetched_to = offset)
             .is_some()
     }
 
@@ -259,7 +260,7 @@ impl FilePattern {
     pub fn record_finished(&mut self, closed: Option<Handle>, now: Moment, host: &mut HostPattern) {
         for run in &mut self.runs {
             let is_closed = closed.is_some() && run.handle.is_none_or(|handle| Some(handle) == closed);
-            if is_closed || now - run.last_read >= IDLE_LIMIT {
+            if is_closed || now - run.last_read >= IDLE_TIMEOUT {
                 run.record(run.length, &mut self.record, host);
             }
         }
@@ -288,7 +289,7 @@ impl FilePattern {
 
     fn likely_rest(&self, run: &Run, host: &HostPattern) -> u64 {
         let of_host = host.0.get(&run.class);
-        (self.record.likely_rest(run.class, run.length, CONVINCING_RUNS))
+        (self.record.likely_rest(run.class, run.length, MIN_RUNS_OF_A_FILE))
             .or_else(|| of_host?.likely_rest(run.class, run.length, 0))
             .unwrap_or_else(|| match of_host {
                 // The run has outlasted nearly all similar ones, so it may well end soon.

@@ -1,8 +1,9 @@
-//! Turns a read and its forecast into extents: those that hold the read, and those to fetch in the background.
+//! Turns a read and its prediction into extents: those that hold the read, and those to fetch in the background.
 //!
-//! Handing a fetch to another thread costs two wake-ups. So a reader that misses fetches the first part of its read-ahead
-//! in the same request as its own bytes, and only large steps go to background threads. On a busy host, where a fifth more
-//! processor time would cost more than the waiting saves, only long streams are fetched in the background.
+//! Handing a fetch to another thread costs two wake-ups. So a reader that misses fetches the first part of its
+//! read-ahead in the same request as its own bytes, and only large steps go to background threads. On a busy host,
+//! where a fifth more processor time would cost more than the waiting saves, only long streams are fetched in the
+//! background.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use catena_types::BLOCK_BYTES;
 
 use super::extent::Extent;
-use super::pattern::{FilePattern, Forecast, Read, Stride};
+use super::pattern::{FilePattern, Prediction, Read, Stride};
 use super::store::{LeaseId, Store};
 use crate::piece::CHUNK;
 
@@ -32,10 +33,10 @@ pub(super) struct Plan {
     /// Consecutive extents that hold the whole read. If there are none, the reader fetches into its own buffer.
     pub sources: Vec<Arc<Extent>>,
     /// New extents after the read, to be fetched in the background.
-    pub orders: Vec<Arc<Extent>>,
+    pub prefetches: Vec<Arc<Extent>>,
 }
 
-/// The bytes to have on order after a read.
+/// The bytes to fetch ahead after a read.
 struct Window {
     end: u64,
     /// Background fetches are aligned to this.
@@ -49,18 +50,18 @@ impl Window {
         let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
         // The kernel reads ahead of page faults in the background itself.
         let is_hand_off_cheap = read.has_spare_cores && read.handle.is_some();
-        let least_step = if is_hand_off_cheap { MIN_BACKGROUND_BYTES } else { MAX_STEP_BYTES };
+        let min_step = if is_hand_off_cheap { MIN_BACKGROUND_BYTES } else { MAX_STEP_BYTES };
         if length >= LARGE_READ_BYTES && ahead < 4 * length {
             // Fetching only a part of the next read would make two requests of one, and the reader would still wait.
             let reads =
-                if is_hand_off_cheap || ahead >= 2 * least_step { (ahead + length / 2) / length } else { 0 };
+                if is_hand_off_cheap || ahead >= 2 * min_step { (ahead + length / 2) / length } else { 0 };
             let end = size.min(start + reads * length);
             return Self { end, step: CHUNK, own_end: start };
         }
         let step = (1 << (ahead / 2).max(1).ilog2()).min(MAX_STEP_BYTES);
-        if step < least_step {
+        if step < min_step {
             let end = if ahead == 0 { start } else { (start + ahead).next_multiple_of(BLOCK).min(size) };
-            return Self { end: start, step: least_step, own_end: end };
+            return Self { end: start, step: min_step, own_end: end };
         }
         let end = if start + ahead >= size { size } else { (start + ahead) / step * step };
         Self {
@@ -75,7 +76,7 @@ pub(super) struct Planner<'a> {
     pub store: &'a mut Store,
     pub lease: LeaseId,
     pub read: &'a Read,
-    pub forecast: &'a Forecast,
+    pub prediction: &'a Prediction,
 }
 
 impl Planner<'_> {
@@ -87,21 +88,21 @@ impl Planner<'_> {
         let bypasses = may_bypass && is_missing && window.own_end == range.end;
         let sources = if bypasses { Vec::new() } else { self.cover_read(window.own_end) };
         let is_due = window.end > range.end && (pattern.advance_read_ahead(window.end) || is_missing);
-        let orders = match self.forecast.stride {
-            Some(stride) => self.order_strided(stride),
-            None if is_due => self.order(range.end..window.end, &(range.end..window.end), window.step),
+        let prefetches = match self.prediction.stride {
+            Some(stride) => self.prefetch_strided(stride),
+            None if is_due => self.prefetch(range.end..window.end, &(range.end..window.end), window.step),
             None => Vec::new(),
         };
-        Plan { sources, orders }
+        Plan { sources, prefetches }
     }
 
     fn affordable_ahead(&mut self) -> u64 {
-        if self.forecast.ahead == 0 {
+        if self.prediction.ahead == 0 {
             return 0;
         }
         let room = self.store.read_ahead_room(self.read.now) as u64;
-        let most = MAX_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
-        self.forecast.ahead.min(most).min(room / SHARES_OF_ROOM)
+        let max_ahead = MAX_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
+        self.prediction.ahead.min(max_ahead).min(room / SHARES_OF_ROOM)
     }
 
     fn cover_read(&mut self, own_end: u64) -> Vec<Arc<Extent>> {
@@ -135,8 +136,8 @@ impl Planner<'_> {
             .unwrap_or_else(|| self.store.insert(self.lease, start..end.min(gap.end), &gap))
     }
 
-    /// Orders the furthest two of the reads that a stride predicts. The nearer ones were ordered by earlier reads.
-    fn order_strided(&mut self, stride: Stride) -> Vec<Arc<Extent>> {
+    /// Prefetches the furthest two of the reads that a stride predicts. Earlier reads have prefetched the nearer ones.
+    fn prefetch_strided(&mut self, stride: Stride) -> Vec<Arc<Extent>> {
         let (Range { start, end }, size) = (self.read.range.clone(), self.read.file_size);
         // Reads that are closer together than a block share their fetches.
         let (spacing, memory) = (stride.bytes.unsigned_abs(), (end - start).max(BLOCK));
@@ -145,36 +146,36 @@ impl Planner<'_> {
         let reads = stride.likely_reads.min(max_fetches * (BLOCK / spacing).max(1));
         let starts = (reads.max(2) - 1..=reads)
             .filter_map(|read| start.checked_add_signed(stride.bytes.checked_mul(read as i64)?));
-        let mut orders = Vec::new();
+        let mut prefetches = Vec::new();
         for next in starts.filter(|&next| next < size) {
             let wanted = next..size.min(next + (end - start));
             let blocks = wanted.start / BLOCK * BLOCK..wanted.end.next_multiple_of(BLOCK).min(size);
             let range = if end - start < BLOCK { blocks } else { wanted.clone() };
             let wanted = if spacing == end - start { range.clone() } else { wanted };
-            orders.extend(self.order(range, &wanted, CHUNK));
+            prefetches.extend(self.prefetch(range, &wanted, CHUNK));
         }
-        orders
+        prefetches
     }
 
-    fn order(&mut self, range: Range<u64>, wanted: &Range<u64>, step: u64) -> Vec<Arc<Extent>> {
-        let (mut orders, mut offset) = (Vec::new(), range.start);
+    fn prefetch(&mut self, range: Range<u64>, wanted: &Range<u64>, step: u64) -> Vec<Arc<Extent>> {
+        let (mut prefetches, mut offset) = (Vec::new(), range.start);
         while offset < range.end {
             offset = match self.store.find(self.lease, offset) {
                 Ok(extent) => extent.range.end,
                 Err(next) => {
                     let end = range.end.min(next).min((offset / step + 1) * step);
                     let Some(extent) = self.insert_ahead(offset..end, wanted) else { break };
-                    orders.push(extent);
+                    prefetches.push(extent);
                     end
                 }
             };
         }
-        orders
+        prefetches
     }
 
     /// A run that has been quiet for several times its age has probably ended.
     fn insert_ahead(&mut self, range: Range<u64>, wanted: &Range<u64>) -> Option<Arc<Extent>> {
-        let protection = (4 * self.forecast.age).clamp(MIN_PROTECTION, MAX_PROTECTION);
+        let protection = (4 * self.prediction.age).clamp(MIN_PROTECTION, MAX_PROTECTION);
         self.store.insert_ahead(self.lease, range, wanted, self.read.now + protection)
     }
 }

@@ -28,21 +28,21 @@ impl DataCache {
         let State { data, layout, lease_generation, attributes, .. } = &mut **state;
         let (lease, range) = (data.lease(self, *lease_generation), &wanted.range);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
-        let (Plan { sources, orders }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
-        if sources.is_empty() && orders.is_empty() {
+        let (Plan { sources, prefetches }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
+        if sources.is_empty() && prefetches.is_empty() {
             return Ok(None);
         }
         let place = |extent: &Extent| layout.place(extent.range.start / CHUNK);
-        let orders =
-            Vec::from_iter(orders.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
+        let prefetches =
+            Vec::from_iter(prefetches.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
         let own = Vec::from_iter(sources.iter().filter(|it| it.begin_fetch()).map(|it| (&**it, place(it))));
         Guard::unlocked(state, || {
-            orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(io, id, lease, extent, place));
+            prefetches.into_iter().for_each(|(extent, place)| self.fetch_ahead(io, id, lease, extent, place));
             fetch_extents(io, id, &own, &|| false);
             let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
             self.keep(|store| match parts {
                 Ok(Some(_)) => {
-                    sources.iter().for_each(|it| store.note_read(lease, it, range, retention, read.now))
+                    sources.iter().for_each(|it| store.record_read(lease, it, range, retention, read.now))
                 }
                 _ => sources.iter().for_each(|extent| store.abandon(lease, extent)),
             });

@@ -14,9 +14,9 @@
 //! of its buffers while they are still in the processor's cache. An extent in no queue is being fetched for a read in
 //! progress, and counts as that read's buffer.
 //!
-//! While the cache grows, each buffer that it keeps must be replaced by new memory. In a virtual machine the first touch
-//! of that can take 2 ms for each MiB. So background threads fault it in, and the cache grows only as fast as they do,
-//! unless the bytes are known to be wanted again.
+//! While the cache grows, each buffer that it keeps must be replaced by new memory. In a virtual machine the first
+//! touch of that can take 2 ms for each MiB. So background threads fault it in, and the cache grows only as fast as
+//! they do, unless the bytes are known to be wanted again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -47,7 +47,7 @@ const GROWTH_BACKLOG_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LeaseId(u64);
 
-/// With the offset at which the extent starts.
+/// A lease, and the offset at which an extent starts.
 type Key = (LeaseId, u64);
 
 /// Whether to keep an extent once it has been read.
@@ -102,7 +102,7 @@ pub(super) struct Store {
     leases: u64,
     /// Removed, and to be freed by the caller once it has unlocked the store.
     pub garbage: Vec<Arc<Extent>>,
-    /// The sizes of buffers to fault in. The caller takes them, and reports each to [`Self::note_grown`].
+    /// The sizes of buffers to fault in. The caller takes them, and reports each to [`Self::record_grown`].
     pub growth: Vec<usize>,
     growth_backlog_bytes: usize,
 }
@@ -194,7 +194,7 @@ impl Store {
     }
 
     /// Notes that `read` has taken its part of `extent`.
-    pub fn note_read(
+    pub fn record_read(
         &mut self,
         lease: LeaseId,
         extent: &Arc<Extent>,
@@ -240,7 +240,7 @@ impl Store {
         }
     }
 
-    pub fn note_grown(&mut self, bytes: usize) {
+    pub fn record_grown(&mut self, bytes: usize) {
         self.growth_backlog_bytes -= bytes;
     }
 
@@ -253,7 +253,8 @@ impl Store {
         }
     }
 
-    /// A run that skips some bytes never uses its extents up. They give way once it has reached the one after them.
+    /// A run that skips some bytes never reads its extents completely. They become evictable once the run has reached
+    /// the next extent.
     fn pass_over_extents_before(&mut self, (lease, mut start): Key, now: Moment) {
         while let Some((&key, entry)) = self.entries.range((lease, 0)..(lease, start)).next_back()
             && entry.extent.range.end == start
@@ -276,7 +277,7 @@ impl Store {
 
     fn make_room(&mut self, bytes: usize, retention: Retention, now: Moment) -> bool {
         if bytes >= LARGE_BYTES && !self.lacks_room(bytes) {
-            return self.order_growth(bytes) || retention != Retention::IfCheap;
+            return self.request_growth(bytes) || retention != Retention::IfCheap;
         }
         let probation_over = if retention == Retention::Urgent { now + PROBATION } else { now };
         while self.lacks_room(bytes) {
@@ -290,7 +291,7 @@ impl Store {
         true
     }
 
-    fn order_growth(&mut self, bytes: usize) -> bool {
+    fn request_growth(&mut self, bytes: usize) -> bool {
         let is_keeping_up = self.growth_backlog_bytes < GROWTH_BACKLOG_BYTES;
         if is_keeping_up {
             self.growth_backlog_bytes += bytes;

@@ -68,16 +68,16 @@ impl Host {
             );
             covered = extent.range.end;
             self.fetch(extent, file.size);
-            self.cache.with(|store, _| store.note_read(lease, extent, &range, retention, self.now));
+            self.cache.with(|store, _| store.record_read(lease, extent, &range, retention, self.now));
         }
         assert!(plan.sources.is_empty() || covered >= range.end);
         self.fetched += if plan.sources.is_empty() { range.end - range.start } else { 0 };
         self.misses += u64::from(self.fetched > before);
         self.used += range.end - range.start;
-        plan.orders.iter().for_each(|extent| self.fetch(extent, file.size));
+        plan.prefetches.iter().for_each(|extent| self.fetch(extent, file.size));
         if !self.is_growth_stuck {
             self.cache.with(|store, _| {
-                std::mem::take(&mut store.growth).into_iter().for_each(|it| store.note_grown(it))
+                std::mem::take(&mut store.growth).into_iter().for_each(|it| store.record_grown(it))
             });
         }
         let (kept, unread) = self.cache.used_bytes();

@@ -12,6 +12,7 @@ use crate::{Error, Result};
 
 const PAGE_ENTRIES: u32 = 1024;
 
+/// One name in a directory listing.
 #[derive(Clone, Copy, Debug)]
 pub struct DirectoryEntry<'a> {
     pub name: &'a [u8],
@@ -57,7 +58,7 @@ impl Page {
         Ok(Self { after, listing })
     }
 
-    /// `None` if this page cannot tell.
+    /// `None` if the entries after `offset` are not in this page.
     fn entries_after(&self, offset: u64) -> Option<&[Entry]> {
         let entries = &self.listing.entries;
         let rest = &entries[entries.partition_point(|entry| entry.cookie <= offset)..];

@@ -1,10 +1,11 @@
-//! `flock` and `fcntl` locks. Meta decides; this client remembers only enough to drop its locks when
-//! their files are closed, and to notice when it has lost one.
+//! The record of the `flock` and `fcntl` locks that this client holds on one inode. Meta decides conflicts. The client
+//! remembers only enough to drop its locks when their files are closed, and to notice when it has lost a lock.
 //!
-//! A kernel names an open file's locks by that file's address, tells of its close late, and meanwhile gives the
-//! address to the next. So one name may cover a closed file's ranges and an open one's. Each range belongs to the
-//! handle that was last granted it, and a close drops all under the name but what other handles hold. A grant
-//! counts only if no such drop was on its way between question and answer.
+//! The kernel identifies the owner of an open file's locks by the address of that open file. It reports the last close
+//! late, and may meanwhile reuse the address for another open file. So one lock owner may have ranges from a closed
+//! file and from an open one. We assign each range to the handle through which it was last granted, and a close unlocks
+//! all of the owner's ranges except those of other handles. If such an unlock was sent between a lock request and its
+//! reply, the lock is requested again.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -13,7 +14,7 @@ use catena_wire::meta::{self, LockKind};
 
 use super::Handle;
 
-/// Locks of different families do not see each other.
+/// The system call that a lock comes from: `flock` or `fcntl`. Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LockFamily {
     Flock,
@@ -27,7 +28,7 @@ pub struct Lock {
     pub kind: LockKind,
     /// Tells apart the holders within one client.
     pub owner: u64,
-    /// Only reported.
+    /// Reported to callers that test for a conflict, and not used otherwise.
     pub pid: u32,
     pub start: u64,
     pub end: u64,
@@ -54,15 +55,15 @@ pub(crate) type Ranges = Vec<RangeInclusive<u64>>;
 pub(crate) struct HeldLocks {
     /// Everyone who may hold a lock on one inode.
     holders: HashMap<Holder, Holding>,
-    /// Those whose files have been closed, until meta has dropped their locks.
-    pub leaving: Vec<Holder>,
+    /// The holders whose files have been closed, until meta has dropped their locks.
+    pub unlocking: Vec<Holder>,
 }
 
 #[derive(Default)]
 struct Holding {
-    /// What it certainly holds through each handle that it has asked through.
+    /// For each handle through which the holder has requested a lock, the ranges that it certainly holds.
     handles: HashMap<Handle, Ranges>,
-    /// How often some of those handles have gone.
+    /// How many closes have removed handles from `handles`.
     closes: u64,
 }
 
@@ -125,7 +126,7 @@ impl HeldLocks {
             }
             !handles.is_empty()
         });
-        self.leaving.extend(unlocks.iter().map(|(holder, _)| holder));
+        self.unlocking.extend(unlocks.iter().map(|(holder, _)| holder));
         unlocks
     }
 }

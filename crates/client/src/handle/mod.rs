@@ -5,13 +5,13 @@
 //! | the open handles, and the last number issued | [`table::HandleTable`] | the client |
 //! | a handle's inode, its flags and its first write error | [`table::OpenFile`] | the handle table |
 //! | the position in a directory listing | [`cursor::DirectoryCursor`] | the open file |
-//! | errors that calls must report | [`faults::Faults`] | the inode, with a snapshot in each open file |
+//! | errors that calls must report | [`errors::FileErrors`] | the inode, with a snapshot in each open file |
 //! | the locks held through each handle | [`locks::HeldLocks`] | the inode, because one lock owner may use several handles |
 //!
 //! The calls that use this state are in [`crate::file`], [`crate::locks`] and [`crate::names::directory`].
 
 pub(crate) mod cursor;
-pub(crate) mod faults;
+pub(crate) mod errors;
 pub(crate) mod locks;
 pub(crate) mod table;
 
@@ -21,12 +21,12 @@ use rustix::fs::OFlags;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Handle(pub u64);
 
-/// Every handle may read.
+/// How a file is opened. Every handle may read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenOptions {
     pub write: bool,
     pub truncate: bool,
-    /// For [`Client::create`]: fail if the name exists.
+    /// For [`Client::create`](crate::Client::create): fail if the name exists.
     pub exclusive: bool,
     /// Every write is durable when it returns.
     pub sync: bool,

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::cursor::DirectoryCursor;
-use super::faults::Faults;
+use super::errors::FileErrors;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
 use crate::{Error, Result};
@@ -18,23 +18,24 @@ pub(crate) struct OpenFile {
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
-    faults_at_open: Faults,
+    errors_at_open: FileErrors,
     /// Once set, the handle may no longer change the file's size.
     first_write_error: OnceLock<Error>,
     pub cursor: Mutex<DirectoryCursor>,
 }
 
 impl OpenFile {
-    pub fn new(inode: Arc<Inode>, options: OpenOptions, faults_at_open: Faults) -> Self {
-        Self { inode, options, faults_at_open, first_write_error: OnceLock::new(), cursor: Mutex::default() }
+    pub fn new(inode: Arc<Inode>, options: OpenOptions, errors_at_open: FileErrors) -> Self {
+        Self { inode, options, errors_at_open, first_write_error: OnceLock::new(), cursor: Mutex::default() }
     }
 
     pub fn record_write_error(&self, error: &Error) {
         self.first_write_error.get_or_init(|| error.clone());
     }
 
-    /// A writer that has been silent must learn whether it still has the file before it reports success.
-    pub fn lock_when_in_touch(&self) -> Result<Guard<'_>> {
+    /// Locks the inode. If this client is a writer whose session has expired, first waits for the session to be
+    /// renewed: the file may have gone to another host, and then the call must not report success.
+    pub fn lock_in_valid_session(&self) -> Result<Guard<'_>> {
         let mut state = self.inode.state.lock();
         if state.mode.epoch().is_some() && !self.inode.session.is_valid() {
             Guard::unlocked(&mut state, || self.inode.session.wait_until_valid())?;
@@ -42,26 +43,29 @@ impl OpenFile {
         Ok(state)
     }
 
-    /// A writer that reads its file back must not take what was there before its lost writes for them.
+    /// A writer whose writes were dropped gets an error, so that it does not mistake the file's older bytes for what it
+    /// wrote.
     pub fn check_reads(&self, state: &State) -> Result<()> {
-        if self.options.write && state.faults.has_failed_since(&self.faults_at_open) {
+        if self.options.write && state.errors.has_failed_since(&self.errors_at_open) {
             return Err(Error::io("writes to this file were lost; open it again to read what is left"));
         }
-        state.faults.check_reads_since(&self.faults_at_open)
+        state.errors.check_reads_since(&self.errors_at_open)
     }
 
     pub fn check_writes(&self, state: &State) -> Result<()> {
-        state.faults.check_writes_since(&self.faults_at_open)
+        state.errors.check_writes_since(&self.errors_at_open)
     }
 
+    /// For sync and close: also fails with an error that no sync has reported yet.
     pub fn check_safe(&self, state: &State) -> Result<()> {
-        state.faults.check_safe_since(&self.faults_at_open)
+        state.errors.check_safe_since(&self.errors_at_open)
     }
 
+    /// Fails if a write through this handle has failed. See [`Client::setattr`](crate::Client::setattr).
     pub fn check_may_resize(&self) -> Result<()> {
-        self.check_writes(&*self.lock_when_in_touch()?)?;
+        self.check_writes(&*self.lock_in_valid_session()?)?;
         match self.first_write_error.get() {
-            // The caller would retry it for ever.
+            // A caller that got `EINTR` would retry for ever.
             Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
             refused => refused.cloned().map_or(Ok(()), Err),
         }

@@ -11,7 +11,7 @@ impl Client {
         self.core.open(self.core.inode(inode)?, Kind::Directory, OpenOptions::default())
     }
 
-    /// Offers the entries from `offset` on, until `accept` declines one. Zero starts a fresh listing.
+    /// Passes the entries after `offset` to `accept`, until it returns false. Offset zero starts a new listing.
     pub fn readdir(
         &self,
         handle: Handle,

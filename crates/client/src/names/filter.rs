@@ -1,8 +1,9 @@
-//! All the names in the few directories that this client is filling alone.
+//! Bloom filters of all the names in the few directories that only this client is filling.
 //!
-//! A kernel looks a name up before it creates it, and only meta could say that it is not there. But a client that
-//! has made every entry itself knows. Cookies only rise, so the answer to each create shows whether anyone else has
-//! made one since the last, and brings the lease under which nobody can.
+//! The kernel looks a name up before it creates it, and normally only meta can say that the name is absent. But a
+//! client that has made every entry itself knows. Cookies only rise, so the reply to each create shows whether another
+//! client has made an entry since the last create. The reply also brings a lease on the directory, under which no other
+//! client can.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -13,19 +14,19 @@ use catena_wire::meta::{Created, MAX_NAME_BYTES, VolumeId};
 use crate::inode::Inode;
 
 const MAX_DIRECTORIES: usize = 64;
-/// A name that is wrongly thought to be there only costs a call. At 50,000 names, one in sixty is.
+/// A false positive only costs a call. At 50,000 names, one lookup in sixty is a false positive.
 const FILTER_BITS: usize = 1 << 19;
 
 #[derive(Default)]
 pub(crate) struct NameFilters {
-    /// The last used at the back.
+    /// The most recently used is last.
     directories: VecDeque<NameFilter>,
     hasher: RandomState,
 }
 
 struct NameFilter {
     directory: Arc<Inode>,
-    /// While the directory's lease is this one, it has no other names.
+    /// The filter is complete only while the directory's lease generation is this one.
     lease_generation: Option<u64>,
     /// The filter holds the name of every entry up to this cookie.
     newest: u64,
@@ -34,7 +35,7 @@ struct NameFilter {
 
 impl NameFilters {
     /// `lease_generation` is that of the lease which came with `created`, if one did.
-    pub fn note(
+    pub fn record(
         &mut self,
         directory: &Arc<Inode>,
         lease_generation: Option<u64>,

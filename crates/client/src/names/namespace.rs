@@ -1,7 +1,7 @@
 //! Names: looking them up, making them and removing them.
 //!
-//! No change is ever applied to the cache. Meta recalls what a change affects, from its author too, and
-//! the author only saves that round trip by offering its rights along with the call.
+//! No change is ever applied to the cache. Meta recalls the leases that a change affects, even from the client that
+//! makes it. That client only saves the recall's round trip, by releasing those leases along with the call.
 
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ impl Client {
     /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
     pub fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         let (inode, attributes) = self.core.lookup(parent, name)?;
-        // A kernel cuts a file's mappings down to whatever size it is told.
+        // The kernel truncates a file's mappings to whatever size it is told, so an open file's size must be exact.
         if attributes.kind == Kind::File && inode.state.lock().opens > 0 {
             return Ok(Attributes::new(inode.id, &self.core.status(&inode)?));
         }
@@ -100,8 +100,11 @@ impl Client {
         check_same_volume(inode, parent)?;
         let target = self.core.inode(inode)?;
         self.core.prepare_to_publish(&target)?;
-        let releases =
-            self.core.offer(&target, true, false).into_iter().chain(self.core.offer_directory(parent));
+        let releases = self
+            .core
+            .release_early(&target, true, false)
+            .into_iter()
+            .chain(self.core.release_directory_early(parent));
         let operation = Operation::Link { inode, parent, name: name.to_vec() };
         let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
         Ok(found.1)
@@ -118,20 +121,21 @@ impl Client {
     /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
     pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
-        let (doomed, offer) = (self.core.offer_doomed(parent, name), self.core.offer_directory(parent));
+        let (target_release, parent_release) =
+            (self.core.release_before_unlink(parent, name), self.core.release_directory_early(parent));
         // The kernel checks the directory's permissions again before the next removal.
         let operation = Operation::Remove {
             parent,
             name: name.to_vec(),
             directory,
-            renew_parent: offer.is_some(),
+            renew_parent: parent_release.is_some(),
             requester: by,
         };
         if let (Reply::InodeInfo(info), ticket) =
-            session.call_releasing(doomed.into_iter().chain(offer).collect(), operation)?
+            session.call_releasing(target_release.into_iter().chain(parent_release).collect(), operation)?
         {
             let parent = self.core.inodes.get_or_insert(parent, &session);
-            self.core.adopt(&parent, &mut parent.state.lock(), &info, ticket.sent);
+            self.core.apply_info(&parent, &mut parent.state.lock(), &info, ticket.sent);
         }
         Ok(())
     }
@@ -161,11 +165,13 @@ impl Client {
         let core = &self.core;
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
         releases.extend(match mode {
-            RenameMode::Replace => core.offer_doomed(new_parent, new_name),
+            RenameMode::Replace => core.release_before_unlink(new_parent, new_name),
             RenameMode::Exchange => core.prepare_to_move(new_parent, new_name)?,
             RenameMode::NoReplace => None,
         });
-        releases.extend([parent, new_parent].into_iter().filter_map(|parent| core.offer_directory(parent)));
+        releases.extend(
+            [parent, new_parent].into_iter().filter_map(|parent| core.release_directory_early(parent)),
+        );
         let (name, new_name) = (name.to_vec(), new_name.to_vec());
         let operation = Operation::Rename { parent, name, new_parent, new_name, mode, requester: by };
         core.session(VolumeId::of(parent))?.call_releasing(releases, operation).map(drop)
@@ -218,11 +224,11 @@ impl Core {
             return Err(meta::Error::NotFound.into());
         }
         let (lease_generation, operation) =
-            (state.lease_generation, state.prefetcher.question(parent, name, Moment::now()));
+            (state.lease_generation, state.prefetcher.lookup_operation(parent, name, Moment::now()));
         drop(state);
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
-                directory.state.lock().note_absent(name, lease_generation);
+                directory.state.lock().record_absent(name, lease_generation);
             }
         })
     }
@@ -244,10 +250,10 @@ impl Core {
 
     pub fn create(self: &Arc<Self>, parent: InodeId, name: &[u8], inode: NewInode) -> Result<Found> {
         let session = self.session(VolumeId::of(parent))?;
-        let offer = self.offer_directory(parent);
-        let inode = NewInode { renew_parent: offer.is_some(), ..inode };
+        let parent_release = self.release_directory_early(parent);
+        let inode = NewInode { renew_parent: parent_release.is_some(), ..inode };
         let operation = Operation::Create { parent, name: name.to_vec(), inode };
-        self.call_for_entry(&session, Vec::from_iter(offer), operation, parent, name)
+        self.call_for_entry(&session, Vec::from_iter(parent_release), operation, parent, name)
     }
 
     /// Makes a call that finds or makes the entry `name` in `parent`.
@@ -260,10 +266,10 @@ impl Core {
         name: &[u8],
     ) -> Result<Found> {
         let (reply, ticket) = session.call_releasing(releases, operation)?;
-        let adopt = |name: &[u8], info: &InodeInfo| {
+        let apply_info = |name: &[u8], info: &InodeInfo| {
             let inode = self.inodes.get_or_insert(info.inode, session);
             let mut state = inode.state.lock();
-            if self.adopt(&inode, &mut state, info, ticket.sent)
+            if self.apply_info(&inode, &mut state, info, ticket.sent)
                 && info.names
                 && !matches!(name, b"." | b"..")
             {
@@ -274,15 +280,20 @@ impl Core {
             (inode, attributes)
         };
         match reply {
-            Reply::InodeInfo(info) => Ok(adopt(name, &info)),
+            Reply::InodeInfo(info) => Ok(apply_info(name, &info)),
             Reply::Found(found) => {
-                found.following.iter().for_each(|(name, info)| drop(adopt(name, info)));
-                self.inode(parent)?.state.lock().prefetcher.note(&found, Moment::now());
-                Ok(adopt(name, &found.info))
+                found.following.iter().for_each(|(name, info)| drop(apply_info(name, info)));
+                self.inode(parent)?.state.lock().prefetcher.record(&found, Moment::now());
+                Ok(apply_info(name, &found.info))
             }
             Reply::Created(created) => {
-                self.adopt_parent(&self.inodes.get_or_insert(parent, session), name, &created, ticket.sent);
-                Ok(adopt(name, &created.info))
+                self.apply_parent_info(
+                    &self.inodes.get_or_insert(parent, session),
+                    name,
+                    &created,
+                    ticket.sent,
+                );
+                Ok(apply_info(name, &created.info))
             }
             Reply::Volume(volume) => {
                 self.inodes.add_graft(parent, name, volume);
@@ -292,42 +303,44 @@ impl Core {
         }
     }
 
-    fn adopt_parent(&self, directory: &Arc<Inode>, name: &[u8], created: &Created, sent: Moment) {
+    fn apply_parent_info(&self, directory: &Arc<Inode>, name: &[u8], created: &Created, sent: Moment) {
         let mut state = directory.state.lock();
         let before = state.lease_generation;
-        self.adopt(directory, &mut state, &created.parent, sent);
+        self.apply_info(directory, &mut state, &created.parent, sent);
         let lease_generation = (state.lease_generation != before).then_some(state.lease_generation);
-        self.inodes.name_filters.lock().note(directory, lease_generation, name, created);
+        self.inodes.name_filters.lock().record(directory, lease_generation, name, created);
     }
 
-    fn offer_directory(&self, directory: InodeId) -> Option<Release> {
-        self.offer(&*self.inodes.get(directory)?, false, true)
+    fn release_directory_early(&self, directory: InodeId) -> Option<Release> {
+        self.release_early(&*self.inodes.get(directory)?, false, true)
     }
 
     /// Forgets an inode that is about to lose a name, so that its space can come back at once.
-    fn offer_doomed(&self, parent: InodeId, name: &[u8]) -> Option<Release> {
+    fn release_before_unlink(&self, parent: InodeId, name: &[u8]) -> Option<Release> {
         let inode = self.inodes.guess(parent, name)?;
         let mut state = inode.state.lock();
-        // Only a holder is told that the last name has gone, and so that no report is owed any more.
-        if !state.is_in_use() && !state.owes_report() {
+        // Keep the hold if an error is unreported: only a holder is told that the last name has gone, which lets it
+        // discard the error.
+        if !state.is_in_use() && !state.has_error_to_report() {
             return Some(self.inodes.forget(&inode, &mut state));
         }
         drop(state);
-        self.offer(&inode, true, false)
+        self.release_early(&inode, true, false)
     }
 
-    /// A new name vouches for the file, so this client's writes must be durable first, and none may have been dropped.
+    /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and
+    /// none may have been dropped.
     fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
-        let faults = state.faults.clone();
+        let errors = state.errors.clone();
         self.sync(inode, &mut state)?;
-        state.faults.check_safe_since(&faults)
+        state.errors.check_safe_since(&errors)
     }
 
     fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
         let (inode, _) = self.lookup(parent, name)?;
         self.prepare_to_publish(&inode)?;
         let is_directory = inode.state.lock().is_directory();
-        Ok(self.offer(&inode, true, is_directory))
+        Ok(self.release_early(&inode, true, is_directory))
     }
 }

@@ -1,4 +1,5 @@
-//! A process's end of the proxy: a connection for each call in progress, and a new proxy whenever there is none.
+//! A loader process's end of the proxy. It uses a connection for each call in progress, and starts a proxy if none is
+//! running.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -28,7 +29,8 @@ type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
 /// Fills its first argument from its second.
 type Copier = fn(&mut [u8], &[u8]);
 
-/// Reads through the host's [proxy](crate::serve_proxy). Any number of threads may share it. Dropping it closes its files.
+/// Reads through the host's [proxy](crate::serve_proxy). Any number of threads may share it. Dropping it closes its
+/// files.
 pub struct ProxyClient {
     socket: PathBuf,
     start: Starter,
@@ -63,8 +65,8 @@ impl ProxyClient {
         self.idle.lock().take();
     }
 
-    /// As [`Reader::read`], but the bytes bypass the processor's cache. That costs less CPU if the caller reads more than
-    /// the cache holds before it uses any of it, and otherwise more.
+    /// As [`Reader::read`], but the bytes bypass the processor's cache. That costs less CPU if the caller reads more
+    /// than the cache holds before it uses any of it, and otherwise more.
     pub fn read_non_temporal(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
         self.read_with(handle, offset, into, copy_non_temporal)
     }
@@ -79,7 +81,8 @@ impl ProxyClient {
         })
     }
 
-    /// A new proxy gives up on a cluster that it cannot reach. To a process that has been served, that is an outage.
+    /// A new proxy answers `ETIMEDOUT` if it cannot reach the cluster. For a process that has connected before, that is
+    /// an outage to wait out, so this retries.
     fn call<T>(
         &self,
         request: &Request,
@@ -96,7 +99,7 @@ impl ProxyClient {
         }
     }
 
-    /// Gets one answer from a proxy. `take` makes the result of a reply that is not a failure.
+    /// Gets one answer from a proxy. `take` turns a successful reply into the result.
     fn call_once<T>(
         &self,
         request: &Request,
@@ -249,5 +252,5 @@ impl Reader for ProxyClient {
 }
 
 fn unexpected_reply() -> Error {
-    Error::io("cannot take the reply of this host's read proxy; check the limits on open files and memory")
+    Error::io("cannot receive the reply of this host's read proxy; check the limits on open files and memory")
 }

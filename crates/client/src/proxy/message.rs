@@ -51,7 +51,8 @@ pub enum Reply {
     Attributes(InodeId, meta::Attributes),
     Names(Vec<Vec<u8>>),
     Bytes(Bytes),
-    /// This many bytes are at the start of the [window](super::window). The first such reply brings the window's descriptor.
+    /// This many bytes are at the start of the [window](super::window). The first such reply brings the window's
+    /// descriptor.
     InWindow(u32),
     Failed {
         errno: i32,

@@ -7,7 +7,8 @@
 //! - Only calls that change nothing are served. Any of them may therefore be repeated through a new proxy.
 //! - A [`ProxyClient`] caches nothing and holds no lease. Each answer is the proxy's, made during the call, so pausing
 //!   or killing a loader can neither make an answer stale nor delay another host.
-//! - The proxy checks no permissions, so it serves only processes of its own user, and they trust no other user's proxy.
+//! - The proxy checks no permissions, so it serves only processes of its own user, and they trust no other user's
+//!   proxy.
 
 mod client;
 mod copy;
@@ -36,7 +37,7 @@ fn check_same_user(stream: &UnixStream) -> io::Result<()> {
     }
 }
 
-/// The calls that change nothing, as [`Client`] documents them. A [`ProxyClient`] has only these.
+/// The read-only calls, which both [`Client`] and [`ProxyClient`] offer. [`Client`] documents their results.
 pub trait Reader: Sync {
     fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes>;
     fn getattr(&self, inode: InodeId) -> Result<Attributes>;

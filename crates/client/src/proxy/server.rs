@@ -22,13 +22,13 @@ use crate::{Attributes, Client, Error, Handle, Result};
 
 /// How long a thread waits for a connection's next request.
 const LINGER: Duration = Duration::from_millis(2);
-/// Then the connection goes to the back of the queue for threads.
+/// After this many requests, a connection goes to the back of the queue for threads.
 const MAX_REQUESTS_IN_A_ROW: usize = 64;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves the processes that connect to `listener`, until none has been connected for `idle_limit`. If the proxy has no
-/// `client`, it answers every request with the reason.
-pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_limit: Duration) -> io::Result<()> {
+/// Serves the processes that connect to `listener`, until none has been connected for `idle_timeout`. If the proxy has
+/// no `client`, it answers every request with the reason.
+pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_timeout: Duration) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let proxy = Arc::new(Proxy { client, files: Mutex::default() });
     runtime().block_on(async {
@@ -41,7 +41,7 @@ pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_limit: D
                     Err(_) => sleep(ACCEPT_RETRY_PAUSE).await,
                 },
                 Some(_) = connections.join_next() => {}
-                () = sleep(idle_limit), if connections.is_empty() => break,
+                () = sleep(idle_timeout), if connections.is_empty() => break,
             }
         }
         Ok(())
@@ -50,7 +50,8 @@ pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_limit: D
 
 struct Proxy {
     client: Result<Client>,
-    /// Each with the number of the connection that opened it, and whose end closes it. Any connection may use it.
+    /// The open files, each with the number of the connection that opened it. Any connection may use a file, but it is
+    /// closed when that connection ends.
     files: Mutex<HashMap<FileId, (Handle, u64)>>,
 }
 
@@ -76,7 +77,8 @@ impl Connection {
         }
     }
 
-    /// The socket is registered only meanwhile. Otherwise each request would also wake the runtime.
+    /// The socket is registered with the runtime only during this wait. Otherwise each request would also wake the
+    /// runtime.
     async fn await_request(&self) -> io::Result<()> {
         // SAFETY: `self` keeps the socket open for longer than it is registered.
         let socket = unsafe { AsyncFd::register_with_interest(self.channel.socket(), Interest::READABLE)? };

@@ -1,6 +1,7 @@
 //! A connection's *window*: shared memory that the proxy fills, and from which the process that asked copies.
 //!
-//! The two take turns. The proxy touches it only between a request and its reply, and the other process only after that.
+//! The two never use the window at the same time. The proxy writes it only between a request and its reply, and the
+//! other process reads it only after the reply.
 
 use std::os::fd::OwnedFd;
 use std::ptr::NonNull;
@@ -39,7 +40,7 @@ impl Window {
     }
 
     pub fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: the mapping is this long, and it is this process's turn.
+        // SAFETY: the mapping is this long, and the other process is not using it (see the module's header).
         unsafe { std::slice::from_raw_parts_mut(self.0.as_ptr(), WINDOW_BYTES) }
     }
 }

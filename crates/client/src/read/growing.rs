@@ -1,9 +1,9 @@
 //! Reads that meet the end of a file while it grows.
 //!
-//! Such a read cannot stop at a size that it learnt beforehand, as a later write may lie across it. Nor can
-//! it start again until the size holds still: busy appenders would keep it going until its buffer was full.
-//! So it takes all that the last chunk has, and learns afterwards where to stop. That is a state which the file
-//! has been in only because no overwrite reaches the chunk before an append that had returned; meta sees to that.
+//! Such a read cannot stop at a size that it learnt beforehand, because a later write may straddle that size. Nor can
+//! it retry until the size stops changing: busy appenders would keep it retrying until its buffer was full. So it
+//! fetches all that the last chunk has, and asks for the size afterwards. The result is a state that the file really
+//! had, because meta lets no overwrite reach a chunk before the appends that had already returned.
 
 use std::sync::Arc;
 
@@ -46,7 +46,8 @@ impl Core {
         if !latest.is_some_and(|latest| (reached..=chunk_end).contains(&latest)) {
             return Ok(None);
         }
-        // Or it may have left a gap, which an earlier write filled before the file grew over either.
+        // The write that ended the chunk may also have left a gap, which another write filled before the size covered
+        // either. So read the new part again and compare.
         let (fresh, mut again) = (map(&state.layout, size..reached), vec![0; (reached - size) as usize]);
         Guard::unlocked(state, || self.io.fetch(inode.id, &fresh, &mut again))?;
         let length = (reached - offset) as usize;

@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 const THREADS: usize = 16;
 
-/// Runs the callback that drops pages. It waits for reads that may be waiting for us, so nothing ever waits for it.
+/// Runs the callback that drops pages. The callback waits for page reads, which may be waiting for this client, so
+/// waiting for the callback could deadlock.
 pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
@@ -20,7 +21,7 @@ pub(crate) struct Invalidator {
 #[derive(Default)]
 struct Drops {
     count: usize,
-    /// One of them has yet to begin, and so serves a new request too.
+    /// A drop is queued and has not begun, so it covers a new request too.
     is_queued: bool,
 }
 

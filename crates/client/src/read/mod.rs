@@ -1,8 +1,8 @@
 //! Reads. Bytes come from the [host's cache](crate::data_cache), or from a replica on the caller's thread.
 //!
-//! A read looks at the inode twice, for an instant each: to learn where the chunks are, and after the
-//! bytes have arrived, to see that its lease held throughout. If it did not, the read starts again. Even an
-//! error counts only then, because a chunk may rightly vanish once the lease has ended.
+//! A read locks the inode twice, briefly: first to learn where the chunks are, and again after the bytes have arrived,
+//! to check that its lease held throughout. If the lease did not hold, the read starts again. This applies to errors
+//! too, because a chunk may legitimately be deleted once the lease has ended.
 
 mod growing;
 pub(crate) mod invalidator;
@@ -39,7 +39,7 @@ impl Client {
         core.under_lease(&file, attempt).map_err(Error::for_open_file)
     }
 
-    /// As [`Self::read`], but returns the bytes where they lie, in consecutive parts. That saves copying cached bytes.
+    /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes.
     pub fn read_parts(
         &self,
         handle: Handle,
@@ -76,7 +76,8 @@ impl Core {
         self.under_lease(file, |state| self.read_to_end(file, state, offset, into))
     }
 
-    /// Repeats `attempt` until one has begun and ended under the same lease. It returns `None` if it saw the lease end.
+    /// Repeats `attempt` until an attempt has begun and ended under the same lease. `attempt` returns `None` if it saw
+    /// the lease end.
     fn under_lease<T>(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -92,7 +93,7 @@ impl Core {
             state.readers += 1;
             let outcome = attempt(&mut state);
             state.readers -= 1;
-            if state.surrendering {
+            if state.is_giving_up_mode {
                 inode.changed.notify_all();
             }
             if !inode.session.is_valid() {
@@ -143,7 +144,7 @@ impl Core {
             if state.lease_generation != lease_generation {
                 break;
             }
-            // Had the file grown meanwhile, a write across its old end could be cut in two here.
+            // If the file has grown meanwhile, stopping at the old size could return half of a write.
             let is_cut_short = length > 0 && length < into.len() && !size.is_multiple_of(CHUNK);
             if is_cut_short {
                 known_size = self.size_for_read(&file.inode, state, &wanted)?;
@@ -160,8 +161,8 @@ impl Core {
         Ok(None)
     }
 
-    /// Of a shared file, only meta knows the end, and whether a hole is still one. `None` if the lease
-    /// ended while it was being asked.
+    /// The size to read up to. For a shared file only meta knows the size, and whether a hole has been filled, so this
+    /// may ask meta. `None` if the lease ended meanwhile.
     pub fn size_for_read(
         &self,
         inode: &Arc<Inode>,
@@ -185,7 +186,7 @@ impl Core {
             None,
         )?;
         match &info.grant {
-            // Another thread's newer node may have come first, but it need not have had a layout.
+            // Another thread's newer reply may have been applied first, but it need not have carried a layout.
             Some((LeaseMode::SharedRead | LeaseMode::SharedWrite(_), layout))
                 if state.lease_generation == lease_generation =>
             {
@@ -214,7 +215,7 @@ impl Core {
         if let [(piece, Some(place))] = map[..]
             && state.is_shared()
         {
-            return Guard::unlocked(state, || self.io.fetch_together(inode.id, piece, place, into));
+            return Guard::unlocked(state, || self.io.fetch_coalesced(inode.id, piece, place, into));
         }
         Guard::unlocked(state, || self.io.fetch(inode.id, &map, into))
     }

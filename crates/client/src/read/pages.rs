@@ -1,10 +1,10 @@
 //! Tells the kernel's page cache, or any other cache above this client, when to drop a file's pages.
 //!
-//! Pages are filled by reads, and a read needs a mode. So one rule suffices: **a file's pages are dropped when the
-//! mode under which they were read ends**, for whatever reason. It is applied in two places:
+//! Pages are filled by reads, and a read needs a lease mode. So one rule suffices: **a file's pages are dropped when
+//! the mode under which they were read ends**, for whatever reason. It is applied in two places:
 //!
 //! - [`State::end_mode`](crate::inode::State::end_mode), through which every mode ends.
-//! - [`Core::drop_pages_of_expired_sessions`], because a host that is cut off is not told that its modes have ended.
+//! - [`Core::drop_pages_of_expired_sessions`], because a partitioned host is not told that its modes have ended.
 //!
 //! A shared mode lets other hosts write while it lasts, so its pages are also dropped every [`MAX_SHARED_LAG`].
 //!

@@ -1,4 +1,5 @@
-//! The first contact with a cluster. A wrong address looks like an outage, so this is the one wait with a limit.
+//! The first contact with a cluster. A wrong address looks like an outage, so this wait, unlike the client's others,
+//! has a timeout.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +8,7 @@ use catena_wire::manager::{Manager, Request, Response};
 
 use crate::{Error, Result, interrupt};
 
-const ATTEMPT: Duration = Duration::from_secs(1);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 
@@ -15,7 +16,11 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -> Result<()> {
     let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
     loop {
-        let obstacle = match managers.call_blocking(&Request::Metas, ATTEMPT, Instant::now() + ATTEMPT) {
+        let obstacle = match managers.call_blocking(
+            &Request::Metas,
+            ATTEMPT_TIMEOUT,
+            Instant::now() + ATTEMPT_TIMEOUT,
+        ) {
             Ok(Response::Metas(metas))
                 if metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) =>
             {

@@ -1,8 +1,8 @@
 //! Keeps a session's list of the volume's meta servers.
 //!
-//! The manager lists a server only while it hears from it. One that is restarting, or cut off from the manager, may still be
-//! the next leader, and by then the manager may be down too. So an unlisted address is kept for as long as the server
-//! there answers, and for some minutes more.
+//! The manager lists a meta server only while that server reports to it. A server that is restarting, or is partitioned
+//! from the manager, may still become the next leader, and by then the manager may be down too. So an unlisted address
+//! is kept for as long as its server answers, and for some minutes more.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,11 +14,11 @@ use catena_wire::manager::{Manager, MetaServer, Request, Response};
 use catena_wire::meta::{Meta, VolumeId};
 use parking_lot::Mutex;
 
-const CALL_LIMIT: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 
 pub(super) struct Discovery {
-    /// The same servers, by two sets of connections.
+    /// Two sets of connections to the same servers: the keep-alive thread's and the callers'.
     servers: [LeaderClient<Meta>; 2],
     known: Mutex<Known>,
 }
@@ -36,7 +36,7 @@ impl Discovery {
 
     /// Changes nothing unless a manager answers.
     pub async fn refresh(&self, managers: &LeaderClient<Manager>) {
-        let answer = managers.call(&Request::Metas, CALL_LIMIT, Instant::now() + CALL_LIMIT).await;
+        let answer = managers.call(&Request::Metas, CALL_TIMEOUT, Instant::now() + CALL_TIMEOUT).await;
         let Ok(Response::Metas(listed)) = answer else { return };
         let addresses = self.known.lock().update(&listed, &self.servers[0].connected(), Moment::now());
         for servers in &self.servers {
@@ -52,7 +52,7 @@ impl Known {
         let is_ours = |meta: &&MetaServer| meta.volume == u32::from(self.volume.0);
         let mut addresses = Vec::from_iter(listed.iter().filter(is_ours).map(|meta| meta.address));
         self.seen.extend(addresses.iter().chain(connected).map(|&address| (address, now)));
-        // An address that is listed otherwise has been given to another volume's server.
+        // An address that is listed for another volume has been given to that volume's server.
         self.seen.retain(|address, &mut seen| {
             addresses.contains(address)
                 || now - seen < REMEMBERED_FOR && listed.iter().all(|meta| meta.address != *address)

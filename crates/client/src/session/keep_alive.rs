@@ -1,5 +1,5 @@
-//! The thread that keeps a session alive: it finds the leader, reclaims leases after a failover, renews
-//! the session, and hands out recalls. It never waits for a flush or for any caller.
+//! The thread that keeps a session alive: it finds the leader, reclaims leases after a failover, renews the session,
+//! and dispatches recalls. It never waits for a flush or for any caller.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,16 +17,16 @@ use super::{Joined, Link, Session};
 
 /// Allows for a clock that runs slower than the leader's.
 const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
-const POLL_LIMIT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
-const JOIN_LIMIT: Duration = Duration::from_secs(5);
+const POLL_TIMEOUT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PAGE_BYTES: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Whatever caches state under a session's leases. The keep-alive thread calls it, so no method may wait for a flush.
 pub(crate) trait LeaseHolder {
-    /// Passes the holder's claims and pending appends to `join`, then drops the leases that the answer shows to be lost.
-    /// `join` returns the leader's answer and the time at which it was asked, and so does this.
+    /// Passes the holder's claims and pending appends to `join`, then drops the leases that the answer shows to be
+    /// lost. `join` returns the leader's answer and the time at which it was asked, and so does this.
     fn reclaim(
         &self,
         session: &Session,
@@ -48,9 +48,9 @@ pub(crate) struct KeepAlive<Holder> {
     managers: LeaderClient<Manager>,
     is_mount: bool,
     session: Arc<Session>,
-    /// Its connections carry no calls, so a renewal never queues behind one.
+    /// These connections carry no calls, so a renewal never queues behind a call.
     servers: LeaderClient<Meta>,
-    /// The same servers, by the connections that calls take.
+    /// The connections that calls use, to the same servers.
     callers: LeaderClient<Meta>,
     discovery: Arc<Discovery>,
     discovered: Moment,
@@ -105,7 +105,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     }
 
     fn recover(&mut self, step: Step, refusal: meta::Error) -> Step {
-        // Our own leaving ends the poll that is in flight.
+        // Shutting the client down also ends the poll in flight, which is no failure.
         if self.session.check_alive().is_err() {
             return step;
         }
@@ -178,7 +178,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 appends: append_page.to_vec(),
                 is_last_page: last,
             };
-            let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_LIMIT)? else {
+            let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_TIMEOUT)? else {
                 return Err(meta::Error::Invalid);
             };
             lost.extend(joined.lost);
@@ -192,7 +192,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
         let poll = Poll { client: self.client, join_serial: joined, received: self.received };
-        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
+        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_TIMEOUT)? else {
             return Err(meta::Error::Invalid);
         };
         self.renew(joined, sent);
@@ -214,17 +214,18 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         })
     }
 
-    /// Sends calls to the server that has just answered a request that was `sent` at that moment.
+    /// Extends the lease from the moment at which the request was `sent`, and directs calls to the server that answered
+    /// it.
     fn renew(&self, serial: Serial, sent: Moment) {
         let Some(&address) = self.servers.addresses().first() else { return };
         let caller = self.callers.caller(address);
         self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
     }
 
-    /// Returns whether that was news.
+    /// Tells callers the state of the link. Returns whether it has changed.
     fn publish(&self, new: Link, valid_until: Option<Moment>) -> bool {
         self.session.link.send_if_modified(|link| {
-            let is_news = match (&*link, &new) {
+            let has_changed = match (&*link, &new) {
                 (Link::Ended(_), _) => return false,
                 (Link::Searching, Link::Searching) => false,
                 (Link::Joined(old), Link::Joined(new)) => {
@@ -235,10 +236,10 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             if let Some(until) = valid_until {
                 self.session.valid_until.store(until.0.as_nanos() as u64, Ordering::Release);
             }
-            if is_news {
+            if has_changed {
                 *link = new;
             }
-            is_news
+            has_changed
         })
     }
 }

@@ -1,8 +1,8 @@
 //! This client's session with the leader of one volume.
 //!
-//! A [`keep_alive`] thread finds the leader, joins it and renews the lease. Callers only follow: a call goes to
-//! whichever server the keep-alive thread last heard from, under one sequence number until it is answered, so a
-//! failover is a stall and a retry takes effect once.
+//! A [`keep_alive`] thread finds the leader, joins it and renews the lease. A call goes to whichever server last
+//! answered that thread, and keeps one sequence number until it is answered. So a failover only delays a call, and a
+//! retried call takes effect once.
 
 pub(crate) mod connect;
 mod discovery;
@@ -26,19 +26,20 @@ use tokio::time::{sleep, timeout};
 use crate::{Error, Result, interrupt};
 
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
-const LEAVE_LIMIT: Duration = Duration::from_secs(2);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
 pub(crate) struct Session {
     pub volume: VolumeId,
     link: watch::Sender<Link>,
-    /// Nanoseconds of [`Moment`]. Raised only after everything that a join voided has been dropped.
+    /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
+    /// dropped.
     valid_until: AtomicU64,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
-    /// Nodes with a lower serial were granted before the last join, and grant nothing.
+    /// Replies with a lower serial were made before the last join, and grant nothing.
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
     max_holds: AtomicU32,
@@ -65,7 +66,8 @@ struct Calls {
     in_flight: BTreeSet<u64>,
 }
 
-/// Keeps a call in flight, as far as [`Session::settled`] can tell, while its reply is being adopted.
+/// A call's sequence number. The call counts as in flight for [`Session::oldest_in_flight`] until the ticket is
+/// dropped, which is after its reply has been applied.
 pub(crate) struct Ticket {
     calls: Arc<Mutex<Calls>>,
     pub sequence: u64,
@@ -126,7 +128,7 @@ impl Session {
     }
 
     /// Every call below this sequence number is over.
-    pub fn settled(&self) -> u64 {
+    pub fn oldest_in_flight(&self) -> u64 {
         let calls = self.calls.lock();
         calls.in_flight.first().copied().unwrap_or(calls.latest + 1)
     }
@@ -138,7 +140,7 @@ impl Session {
         }
     }
 
-    /// Voids every lease, and fails every call from now on.
+    /// Invalidates every lease, and fails every call from now on.
     pub fn end(&self, error: Error) {
         self.link.send_modify(|link| {
             self.valid_until.store(0, Ordering::Release);
@@ -151,16 +153,16 @@ impl Session {
         let link = self.link.borrow().clone();
         self.end(Error::stopped());
         if let Link::Joined(Joined { caller, client, serial: joined }) = link {
-            let (sequence, settled) = (self.ticket().sequence, self.settled());
+            let (sequence, oldest_in_flight) = (self.ticket().sequence, self.oldest_in_flight());
             let call = Call {
                 client,
                 join_serial: joined,
                 sequence,
-                oldest_in_flight: settled.min(sequence),
+                oldest_in_flight: oldest_in_flight.min(sequence),
                 releases: Vec::new(),
                 operation: Operation::Leave,
             };
-            let _ = caller.call_blocking(&Request::Call(call), LEAVE_LIMIT);
+            let _ = caller.call_blocking(&Request::Call(call), LEAVE_TIMEOUT);
         }
     }
 
@@ -168,7 +170,7 @@ impl Session {
         self.call_releasing(Vec::new(), operation).map(|(reply, _)| reply)
     }
 
-    /// Gives rights back. It cannot fail in a way that matters: an ended session has no rights.
+    /// Gives leases back. A failure does not matter: it means that the session has ended, and its leases with it.
     pub fn release(&self, releases: &[Release]) {
         for page in releases.chunks(meta::MAX_PAGE_ITEMS) {
             let _ = interrupt::shielded(|| self.call_releasing(page.to_vec(), Operation::Release));
@@ -180,13 +182,13 @@ impl Session {
         Ok((self.call_until(&ticket, releases, operation, |_| true)?, ticket))
     }
 
-    /// Retries the call for as long as its reply is not one to `believe`.
+    /// Repeats the call until `accept` accepts a reply.
     pub fn call_until(
         &self,
         ticket: &Ticket,
         releases: Vec<Release>,
         operation: Operation,
-        believe: impl Fn(&Reply) -> bool,
+        accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
         let (client, joined) = Default::default();
         let call = Call {
@@ -197,7 +199,7 @@ impl Session {
             releases,
             operation,
         };
-        runtime().block_on(self.deliver(call, believe))
+        runtime().block_on(self.deliver(call, accept))
     }
 
     /// Asks the leader something that needs no session.
@@ -213,7 +215,7 @@ impl Session {
         })
     }
 
-    /// As [`Self::ask`], but gives nothing where that would try again.
+    /// As [`Self::ask`], but makes one attempt, and returns `None` where `ask` would retry.
     pub async fn ask_once(&self, request: &Request) -> Option<meta::Response> {
         let mut links = self.link.subscribe();
         let Link::Joined(joined) = links.borrow_and_update().clone() else { return None };
@@ -228,9 +230,9 @@ impl Session {
         Ticket { calls: self.calls.clone(), sequence, sent: Moment::now() }
     }
 
-    async fn deliver(&self, mut call: Call, believe: impl Fn(&Reply) -> bool) -> Result<Reply> {
+    async fn deliver(&self, mut call: Call, accept: impl Fn(&Reply) -> bool) -> Result<Reply> {
         let changes_nothing = changes_nothing(&call.operation);
-        // An append may wait for as long as a chain is down, and leaves nothing here half done.
+        // An append may wait for as long as a chain is down, and abandoning it leaves no client state half changed.
         let may_abandon = changes_nothing || call.operation.record().is_some();
         let mut links = self.link.subscribe();
         let mut in_doubt = false;
@@ -240,11 +242,11 @@ impl Session {
                 return Err(meta::Error::SessionEnded.into());
             }
             (call.client, call.join_serial, call.oldest_in_flight) =
-                (joined.client, joined.serial, self.settled());
+                (joined.client, joined.serial, self.oldest_in_flight());
             in_doubt = !changes_nothing;
             if let Some(response) =
                 attempt(&joined, &Request::Call(call.clone()), &mut links, may_abandon).await?
-                && response.as_ref().map_or(true, &believe)
+                && response.as_ref().map_or(true, &accept)
             {
                 return Ok(response?);
             }
@@ -293,15 +295,16 @@ async fn attempt(
     use meta::Error::{Busy, NotLeader, Rejoin, SessionEnded};
     let outcome = tokio::select! {
         biased;
-        outcome = joined.caller.call(request, ATTEMPT_LIMIT) => outcome,
+        outcome = joined.caller.call(request, ATTEMPT_TIMEOUT) => outcome,
         _ = links.changed() => return Ok(None),
         error = interruption(), if interruptible => return Err(error),
     };
     match outcome {
-        // Asking again would end the same way, while the keep-alive thread saw nothing wrong.
+        // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
         Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
-        // The keep-alive thread meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
-        // renew credentials or undo an upgrade, but cannot bring back buffered writes that an error dropped.
+        // The keep-alive thread gets the same error, and rejoins. We retry even if the server rejects this client: an
+        // operator can renew credentials or undo an upgrade, but cannot bring back buffered writes that an error
+        // dropped.
         Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | SessionEnded)) => {}
         Ok(response) => return Ok(Some(response)),
     }
@@ -312,7 +315,7 @@ async fn attempt(
     Ok(None)
 }
 
-/// A large record that meta has no room to keep waiting must not fill the network instead.
+/// Larger appends pause for longer, so that resending them to a busy leader does not saturate the network.
 fn retry_pause(request: &Request) -> Duration {
     let Request::Call(call) = request else { return RETRY_PAUSE };
     RETRY_PAUSE * (1 + call.operation.record().map_or(0, |record| record.len() / RETRY_PAUSE_BYTES)) as u32

@@ -1,9 +1,9 @@
 //! Appends to a file that other hosts are using too.
 //!
-//! Meta orders them, and an append returns once it has its place. From then until it is durable its record is
-//! *kept* here, to be handed to the next leader should this one die, and its call stays unsettled, so that meta
-//! remembers whether it was written. A kept record goes only with word that it is durable, or with a fault.
-//! A large record goes [straight to the chains](super::direct_appends).
+//! Meta orders appends, and an append returns once it has its place in that order. Until it is durable it is *pending*:
+//! the client keeps its record, to resend to the next leader after a failover, and its call stays in flight, so that
+//! meta remembers whether it was written. A pending record is discarded only when meta says that it is durable, or
+//! together with an error for the file's handles. A large record goes [straight to the chains](super::direct_appends).
 
 use std::sync::Arc;
 
@@ -23,29 +23,32 @@ use crate::{Error, Result};
 const OVERHEAD_BYTES: usize = 256;
 
 impl Core {
-    /// A caller that `may_hurry` does not learn where its record went.
+    /// Returns the record's offset. With `may_return_early` it may instead return 0, before the record is durable.
     pub(super) fn append_shared(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         bytes: &[u8],
-        may_hurry: bool,
+        may_return_early: bool,
     ) -> Result<u64> {
         state.shared.last_used = Moment::now();
         if bytes.len() >= MIN_DIRECT_BYTES {
-            return self.append_directly(inode, state, bytes, may_hurry);
+            return self.append_directly(inode, state, bytes, may_return_early);
         }
-        match may_hurry.then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
-            Some(credit) => self.append_promptly(inode, state, bytes, Arc::new(credit)).map(|()| 0),
+        match may_return_early
+            .then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES))
+            .flatten()
+        {
+            Some(credit) => self.append_as_pending(inode, state, bytes, Arc::new(credit)).map(|()| 0),
             None => self.append_durably(inode, state, bytes),
         }
     }
 
     fn append_durably(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
-        // It must not land if one of its writer's earlier records is lost.
-        let faults = state.faults.clone();
+        // The record must not land if one of this writer's earlier records is lost.
+        let errors = state.errors.clone();
         self.await_appends(inode, state)?;
-        state.faults.check_writes_since(&faults)?;
+        state.errors.check_writes_since(&errors)?;
         let append = || {
             inode.session.call(Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) })
         };
@@ -55,7 +58,7 @@ impl Core {
         }
     }
 
-    fn append_promptly(
+    fn append_as_pending(
         &self,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -66,17 +69,18 @@ impl Core {
         Guard::unlocked(state, || {
             let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
             let record = Record { bytes: bytes.clone(), is_direct: false, ticket, _credit: Some(credit) };
-            let keep = |reply: &Reply| match *reply {
-                Reply::Ordered(ordered) => self.keep(inode, &record, ordered, ordered.serial, oldest),
+            let add_pending = |reply: &Reply| match *reply {
+                Reply::Ordered(ordered) => self.add_pending(inode, &record, ordered, ordered.serial, oldest),
                 _ => true,
             };
             let operation = Operation::OrderAppend { inode: inode.id, bytes, oldest_pending: oldest };
-            inode.session.call_until(&record.ticket, Vec::new(), operation, keep).map(drop)
+            inode.session.call_until(&record.ticket, Vec::new(), operation, add_pending).map(drop)
         })
     }
 
-    /// Keeps a record that meta had in its order at `as_of`. Returns false if that answer is too old to be believed.
-    pub(super) fn keep(
+    /// Adds a record that meta had ordered as of the serial `as_of`. Returns false if that reply is from before the
+    /// last join, and then the call must be repeated.
+    pub(super) fn add_pending(
         &self,
         inode: &Arc<Inode>,
         record: &Record,
@@ -85,7 +89,7 @@ impl Core {
         oldest: Option<Serial>,
     ) -> bool {
         let mut state = inode.state.lock();
-        // A join has listed the kept records without this one, so its place may be gone.
+        // A join has sent the pending records without this record, so the leader may not have its place.
         if as_of < inode.session.floor() {
             return false;
         }
@@ -95,7 +99,7 @@ impl Core {
         true
     }
 
-    /// Returns once every record that is kept now is durable, or has been added to the inode's faults.
+    /// Returns once every record that is pending now is durable, or has been recorded as dropped in the inode's errors.
     pub fn await_appends(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
         let Some((oldest, newest)) = state.pending_appends.oldest().zip(state.pending_appends.newest())
         else {
@@ -105,11 +109,12 @@ impl Core {
         match Guard::unlocked(state, || inode.session.call(operation)) {
             Ok(_) => state.pending_appends.forget(oldest..=newest),
             Err(error) if error.is_errno(Errno::INTR) => return Err(error),
-            // Another call has found the same, and a handle that was opened since has lost nothing.
-            Err(_) if state.pending_appends.oldest().is_none_or(|kept| kept > newest) => {}
+            // Another call has recorded this failure already. Recording it again would fail handles that were opened
+            // since.
+            Err(_) if state.pending_appends.oldest().is_none_or(|pending| pending > newest) => {}
             Err(error) => {
                 state.pending_appends.forget(..);
-                super::owner::note_dropped_writes(inode, state, error);
+                super::owner::record_dropped_writes(inode, state, error);
             }
         }
         Ok(())

@@ -1,12 +1,12 @@
 //! Large appends to a file that other hosts are using too.
 //!
-//! Meta orders such a record and this host keeps it, [as for a small one](super::appends), but the bytes go straight to
-//! the chains. A thread asks meta where the record lies, writes it there and reports back. If a record ahead of it is
-//! lost, or meta gets a new leader, the thread is given another placement and writes the record again. It holds no lease:
-//! a fence stops a late write.
+//! Meta orders such a record and this host keeps it pending, [as for a small append](super::appends), but the bytes go
+//! straight to the chains. A thread asks meta for the record's offset and chunks, writes it there and reports back. If
+//! an earlier record is lost, or meta gets a new leader, the thread is given another placement and writes the record
+//! again. The thread holds no lease: a fence stops a late write.
 //!
-//! Other hosts' appends wait for an ordered record. So the thread also makes the call that orders it, and goes on to
-//! the end whatever becomes of its caller.
+//! Other hosts' appends wait for an ordered record. So the thread also makes the call that orders the record, and
+//! finishes even if its caller is interrupted.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -41,34 +41,35 @@ struct DirectAppend {
     core: Arc<Core>,
     inode: Arc<Inode>,
     record: Record,
-    /// The oldest record of the file that this host kept when the call began.
+    /// The file's oldest pending record on this host when the call began.
     oldest: Option<Serial>,
     /// Gets `None` if the caller may return early, and then the record's offset once it is durable.
     progress: SyncSender<Result<Option<u64>>>,
 }
 
 impl Core {
-    /// A caller that `may_hurry` does not learn where its record went.
+    /// Returns the record's offset. With `may_return_early` it may instead return 0, before the record is durable.
     pub(super) fn append_directly(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         bytes: &[u8],
-        may_hurry: bool,
+        may_return_early: bool,
     ) -> Result<u64> {
-        let faults = state.faults.clone();
+        let errors = state.errors.clone();
         let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
-        // It must not land if one of its writer's earlier records has been lost meanwhile.
-        state.faults.check_writes_since(&faults)?;
-        let (oldest, may_hurry) = (state.pending_appends.oldest(), may_hurry && credit.is_some());
+        // The record must not land if one of this writer's earlier records has been lost meanwhile.
+        state.errors.check_writes_since(&errors)?;
+        let (oldest, may_return_early) =
+            (state.pending_appends.oldest(), may_return_early && credit.is_some());
         let outcome = Guard::unlocked(state, || {
             let ticket = Arc::new(inode.session.ticket());
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
-            let (progress, news) = mpsc::sync_channel(2);
+            let (progress, updates) = mpsc::sync_channel(2);
             let append = DirectAppend { core: self.clone(), inode: inode.clone(), record, oldest, progress };
             self.writes.appenders.run(move || append.run());
-            await_record(&news, may_hurry)
+            await_record(&updates, may_return_early)
         });
         state.shared.last_used = Moment::now();
         outcome
@@ -91,10 +92,10 @@ impl Core {
     }
 }
 
-fn await_record(news: &Receiver<Result<Option<u64>>>, may_hurry: bool) -> Result<u64> {
+fn await_record(updates: &Receiver<Result<Option<u64>>>, may_return_early: bool) -> Result<u64> {
     loop {
-        match news.recv_timeout(interrupt::POLL_INTERVAL) {
-            Ok(Ok(None)) if may_hurry => return Ok(0),
+        match updates.recv_timeout(interrupt::POLL_INTERVAL) {
+            Ok(Ok(None)) if may_return_early => return Ok(0),
             Ok(Ok(Some(offset))) => return Ok(offset),
             Ok(Err(error)) => return Err(error),
             Ok(Ok(None)) | Err(RecvTimeoutError::Timeout) => interrupt::check()?,
@@ -104,7 +105,7 @@ fn await_record(news: &Receiver<Result<Option<u64>>>, may_hurry: bool) -> Result
 }
 
 impl DirectAppend {
-    /// A record that is lost stays kept, so that the file's next append or sync finds out.
+    /// A record that is lost stays pending, so that the file's next append or sync reports the loss.
     fn run(self) {
         let outcome = self.order().and_then(|serial| Ok((serial, self.write_until_published()?)));
         let Self { inode, record, progress, .. } = self;
@@ -120,11 +121,13 @@ impl DirectAppend {
         let Self { core, inode, record, oldest, .. } = self;
         let length = record.bytes.len() as u64;
         let operation = Operation::OrderDirectAppend { inode: inode.id, length, oldest_pending: *oldest };
-        let keep = |reply: &Reply| match *reply {
-            Reply::OrderedDirect { ordered, as_of, .. } => core.keep(inode, record, ordered, as_of, *oldest),
+        let add_pending = |reply: &Reply| match *reply {
+            Reply::OrderedDirect { ordered, as_of, .. } => {
+                core.add_pending(inode, record, ordered, as_of, *oldest)
+            }
             _ => true,
         };
-        let reply = inode.session.call_until(&record.ticket, Vec::new(), operation, keep)?;
+        let reply = inode.session.call_until(&record.ticket, Vec::new(), operation, add_pending)?;
         let Reply::OrderedDirect { ordered, may_return, .. } = reply else {
             return Err(Error::unexpected_reply());
         };
@@ -160,9 +163,9 @@ impl DirectAppend {
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
         let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)));
         let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
-            let is_poor = |chain| !self.core.io.chunks.looks_healthy(chain);
+            let is_unhealthy = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
-                has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_poor),
+                has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_unhealthy),
             };
         };
         let is_refusal = !error.is_errno(Errno::INTR) && !error.is_refusal(&Refusal::Fenced);
@@ -174,7 +177,8 @@ impl DirectAppend {
         PlacementOutcome::Refused { is_full: error.is_errno(Errno::NOSPC) }
     }
 
-    /// Fails with `EINTR` if a new chunk would be better off on another chain.
+    /// Fails with `EINTR` if the chunk is new and its chain has been down for a while, so that meta can choose another
+    /// chain.
     fn write_piece(&self, placement: &Placement, piece: Piece, bytes: Bytes) -> Result<()> {
         let place = placement.chunks.place(piece.index).ok_or_else(Error::unexpected_reply)?;
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
@@ -199,13 +203,13 @@ impl DirectAppend {
         chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) || chunks.has_gone_silent(chain)
     }
 
-    /// Drawing a stripe costs more than writing a record of 1 MiB, so a recent one is offered again.
+    /// Choosing a stripe costs more than writing a record of 1 MiB, so a recent stripe is offered again.
     fn offer_stripe(&self, must_be_new: bool) -> Result<Stripe> {
         let recent = self.core.writes.append_stripe.lock().clone();
-        match recent.filter(|(drawn, _)| !must_be_new && Moment::now() - *drawn < MAX_STRIPE_AGE) {
+        match recent.filter(|(chosen_at, _)| !must_be_new && Moment::now() - *chosen_at < MAX_STRIPE_AGE) {
             Some((_, stripe)) => Ok(stripe),
             None => {
-                let stripe = self.draw_stripe()?;
+                let stripe = self.choose_stripe()?;
                 *self.core.writes.append_stripe.lock() = Some((Moment::now(), stripe.clone()));
                 Ok(stripe)
             }
@@ -213,7 +217,7 @@ impl DirectAppend {
     }
 
     /// Stalls for as long as no chain takes writes.
-    fn draw_stripe(&self) -> Result<Stripe> {
+    fn choose_stripe(&self) -> Result<Stripe> {
         while !self.core.sessions.is_stopped() {
             let chains = self.core.io.chunks.choose_chains(STRIPE_WIDTH, &[]);
             if !chains.is_empty() {

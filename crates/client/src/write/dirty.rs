@@ -1,7 +1,7 @@
 //! The bytes written to one chunk and not yet sent.
 //!
-//! Writes that touch or overlap merge into one run, and a run is always sent as one patch. So a patch
-//! holds all that is left of each call in it, and a chain never shows half of a call.
+//! Writes that touch or overlap merge into one run, and a run is always sent as one patch. So all of a call's bytes in
+//! this chunk that have not been overwritten arrive together, and a chain never shows half of a call.
 
 use std::ops::Range;
 
@@ -27,8 +27,8 @@ impl Dirty {
     /// Takes at most a chunk's worth from `credit`, as does [`Dirty::write`]. A writer that is `streaming`
     /// is expected to fill the chunk, and gets room for all of it at once.
     pub fn new(offset: u32, bytes: &[u8], streaming: bool, credit: &mut Credit) -> Self {
-        let least = if streaming { CHUNK_BYTES } else { MIN_WINDOW_BYTES };
-        let mut dirty = Self::covering(span(offset, bytes.len()), least, credit);
+        let min_bytes = if streaming { CHUNK_BYTES } else { MIN_WINDOW_BYTES };
+        let mut dirty = Self::covering(span(offset, bytes.len()), min_bytes, credit);
         dirty.store(offset, bytes);
         dirty
     }
@@ -37,8 +37,8 @@ impl Dirty {
         self.window.len()
     }
 
-    fn covering(range: Range<u32>, least_bytes: u32, credit: &mut Credit) -> Self {
-        let mut size = least_bytes;
+    fn covering(range: Range<u32>, min_bytes: u32, credit: &mut Credit) -> Self {
+        let mut size = min_bytes;
         while range.start / size != (range.end - 1) / size {
             size *= GROWTH;
         }

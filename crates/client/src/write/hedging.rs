@@ -1,4 +1,5 @@
-//! Decides when a new chunk's write is late enough to be hedged on another chain. Nothing here does I/O or reads a clock.
+//! Decides when a new chunk's write is late enough to be hedged on another chain. Nothing here does I/O or reads a
+//! clock.
 
 use catena_types::Moment;
 use std::collections::VecDeque;
@@ -9,15 +10,15 @@ const PEERS_NEEDED: usize = 3;
 const MAX_PEER_AGE: Duration = Duration::from_secs(1);
 const LAG_FACTOR: u32 = 3;
 const LAG_SLACK: Duration = Duration::from_millis(30);
-/// With no peers to compare it with, a write lags after this long for each that shares the way with it.
+/// A write with no peers to compare it with is late after this long, multiplied by the number of writes in progress.
 const LONE_LAG: Duration = Duration::from_millis(750);
 const HEDGES_FOR_EACH_WRITE: f64 = 0.025;
 const HEDGE_BURST: f64 = 4.0;
-/// A write that lags this many times over is hedged whatever the budget says.
-const HOPELESS_FACTOR: u32 = 2;
+/// A write that takes this many times the threshold is hedged even if the hedge budget is used up.
+const FORCED_HEDGE_FACTOR: u32 = 2;
 
-/// Decides when a write lags, by comparing it with those that this client has lately finished. When all
-/// are slow together, none lags.
+/// Decides when a write is late, by comparing it with its *peers*: the writes that this client has recently finished.
+/// When all writes are slow together, none is late.
 #[derive(Default)]
 pub struct Hedging {
     finished: VecDeque<Finished>,
@@ -28,10 +29,12 @@ pub struct Hedging {
 /// What may explain a write's lag, other than its chain.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Exemption {
-    /// The chain is suspect for other reasons too.
+    /// Nothing: the chain also looks unhealthy.
     None,
+    /// The chain looks healthy, so the delay may be random.
     Chance,
-    /// Thousands of hosts may each be waiting for their only write, and a second copy would delay them all.
+    /// The servers' links are saturated. Thousands of hosts may each be waiting for their only write, and second copies
+    /// would delay them all.
     FullLinks,
 }
 
@@ -42,6 +45,7 @@ struct Finished {
 }
 
 impl Hedging {
+    /// Records a successful write, as a peer for later writes. It also refills the hedge budget a little.
     pub fn note_finished(&mut self, bytes: usize, began: Moment, now: Moment) {
         if self.finished.len() == PEERS_KEPT {
             self.finished.pop_front();
@@ -50,13 +54,15 @@ impl Hedging {
         self.debt = (self.debt - HEDGES_FOR_EACH_WRITE).max(0.0);
     }
 
+    /// Whether to send a second copy of a write that `began` then. A hedge is charged to the hedge budget, if that has
+    /// room.
     pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, exemption: Exemption) -> bool {
         let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= MAX_PEER_AGE;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
-        // The first of a burst to finish are its quickest, and say nothing yet of the usual.
+        // The first writes of a burst to finish are its quickest, so they do not show the median yet.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
-            Some(&usual) if peers.len() >= PEERS_NEEDED => usual * LAG_FACTOR + LAG_SLACK,
+            Some(&median) if peers.len() >= PEERS_NEEDED => median * LAG_FACTOR + LAG_SLACK,
             _ if exemption == Exemption::FullLinks => return false,
             // Writes to several healthy chains that are all late are waiting for this host's own link.
             _ if exemption == Exemption::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
@@ -70,7 +76,7 @@ impl Hedging {
         }
         let is_affordable = exemption != Exemption::FullLinks && self.debt + 1.0 <= HEDGE_BURST;
         self.debt += f64::from(is_affordable);
-        is_affordable || exemption == Exemption::None || now - began >= lag * HOPELESS_FACTOR
+        is_affordable || exemption == Exemption::None || now - began >= lag * FORCED_HEDGE_FACTOR
     }
 }
 

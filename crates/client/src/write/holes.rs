@@ -34,9 +34,9 @@ impl Client {
                     meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
                 self.core.change_attributes(&file.inode, changes)?;
             }
-            // Last, or an append could land in the range and stay there.
+            // Zero the range after growing the file, or an append could land in the range and stay there.
             if !action.is_empty() {
-                self.core.clear(file, range)?;
+                self.core.zero_range(file, range)?;
             }
             Ok(())
         })
@@ -45,21 +45,21 @@ impl Client {
 
 impl Core {
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back.
-    fn clear(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
+    fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             if let Some(outcome) =
-                self.with_drained(inode, &mut state, |state| self.clear_drained(inode, state, &range))?
+                self.with_drained(inode, &mut state, |state| self.zero_drained_range(inode, state, &range))?
             {
                 return outcome;
             }
         }
     }
 
-    fn clear_drained(
+    fn zero_drained_range(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -70,8 +70,8 @@ impl Core {
         let (layout, Some(epoch)) = (state.layout.slice(indexes(&range)), state.mode.epoch()) else {
             return Ok(());
         };
-        state.note_written(0..0);
-        let clear = |(index, place): (u64, Place)| {
+        state.record_written(0..0);
+        let zero_range = |(index, place): (u64, Place)| {
             let piece = piece_of(&range, index);
             let (patch, payload) = zeros(
                 piece,
@@ -81,19 +81,19 @@ impl Core {
                 self.io.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, deadline)
             })
         };
-        // A patch that fails may still land, so the file must be fenced before anyone else has it. That costs
-        // every unsynced write, whoever made it, so a signal is heeded only between patches.
+        // A patch that fails may still land, so the file must be fenced before another host gets it. Fencing drops
+        // every unsynced write, whoever made it, so we check for a signal only between patches.
         layout.places().try_for_each(|chunk| {
             interrupt::check()?;
-            note_punch(state);
-            let outcome = Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)));
-            note_punch(state);
+            record_punch(state);
+            let outcome = Guard::unlocked(state, || interrupt::shielded(|| zero_range(chunk)));
+            record_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })
     }
 }
 
-fn note_punch(state: &mut State) {
+fn record_punch(state: &mut State) {
     state.owner.iter_mut().for_each(|owner| owner.punches += 1);
 }
 

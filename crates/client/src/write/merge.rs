@@ -19,17 +19,18 @@ use crate::inode::{Guard, State};
 use crate::piece::pieces;
 use crate::{Client, Error, Handle, Result};
 
-/// How long a write-back leaves the file to the host that recalled it. Without this, a stream of write-backs would take
-/// the file back before that host could finish one read.
-const YIELD: Duration = Duration::from_millis(10);
+/// How long a write-back waits before it takes the file back after a recall. Without this, a stream of write-backs
+/// would take the file back before the other host could finish one read.
+const PAUSE_AFTER_RECALL: Duration = Duration::from_millis(10);
 
-/// How long a recall lets a stream of write-backs go on. The kernel sends dropped pages one at a time, and a handover for
-/// each would cost a hundred times the page.
+/// How long a recall lets a stream of write-backs go on. The kernel sends dropped pages one at a time, and a handover
+/// for each would cost a hundred times the page.
 const MERGE_TIME_SLICE: Duration = Duration::from_millis(25);
 /// A stream has ended once it has paused for this long.
 const PAUSE: Duration = Duration::from_millis(1);
 
-/// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than once.
+/// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than
+/// once.
 type Merge<'caller> = &'caller dyn Fn(&mut [u8]) -> Result<(), &'static str>;
 
 impl Client {
@@ -45,13 +46,14 @@ impl Client {
         let state = &mut file.inode.state.lock();
         let outcome = self.core.merge(&file, state, offset, length as u64, merge);
         outcome.map_err(Error::for_open_file).inspect_err(|error| {
-            owner::note_dropped_writes(&file.inode, state, error.clone());
+            owner::record_dropped_writes(&file.inode, state, error.clone());
             state.drop_pages();
         })
     }
 }
 
-/// Call before obeying a recall.
+/// Call before giving up ownership for a recall. It lets a stream of write-backs go on for [`MERGE_TIME_SLICE`] at
+/// most.
 pub(crate) fn finish_merging(state: &mut Guard<'_>) {
     let deadline = Moment::now() + MERGE_TIME_SLICE;
     let is_streaming = |owner: &Owner| Moment::now() < deadline.min(owner.merged + PAUSE);
@@ -61,7 +63,7 @@ pub(crate) fn finish_merging(state: &mut Guard<'_>) {
 }
 
 impl Core {
-    /// The lease may change during any wait, so each wait is followed by a new look at it.
+    /// The lease may change during any wait, so the loop checks it again after each.
     fn merge(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -75,9 +77,9 @@ impl Core {
         let mut reserved: Option<Credit> = None;
         file.check_writes(state)?;
         loop {
-            inode.wait_while(state, State::is_in_flux)?;
-            if state.owner.is_none() && Moment::now() < state.yielded + YIELD {
-                Guard::unlocked(state, || std::thread::sleep(YIELD));
+            inode.wait_while(state, State::is_mode_ending)?;
+            if state.owner.is_none() && Moment::now() < state.recalled_at + PAUSE_AFTER_RECALL {
+                Guard::unlocked(state, || std::thread::sleep(PAUSE_AFTER_RECALL));
             }
             self.lease(inode, state, Want::Own)?;
             file.check_writes(state)?;

@@ -1,14 +1,14 @@
-//! Writes: which way they go, and the calls that are made of them.
+//! The write calls, and the choice of path for each write.
 //!
-//! An [`owner`] buffers a write in [`dirty`] chunks, which are [sent](send) in the background and published
-//! by a commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta decides
-//! which, and may change its mind between any two calls.
+//! An [`owner`] buffers a write in [`dirty`] chunks, which are [sent](send) in the background and published by a
+//! commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta chooses the
+//! lease mode, and may change it between any two calls.
 
 mod appends;
 mod behind;
-mod crossing;
 mod direct_appends;
 mod dirty;
+mod durable_eof;
 mod hedging;
 mod holes;
 mod merge;
@@ -55,9 +55,9 @@ use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, indexes};
 use crate::{Client, Error, Handle, Result, interrupt};
 
-/// A longer call is made as several, cut at the boundaries of chunks.
+/// A longer call is made as several, split at the boundaries of chunks.
 const MAX_STEP_BYTES: usize = 16 << 20;
-/// Room for the longest step, beside the chunk that an earlier one left unfinished.
+/// The smallest write budget: enough for the longest step, and for a chunk that an earlier step left unfinished.
 const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 
 #[derive(Clone, Copy)]
@@ -67,8 +67,9 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     FromKernel(KernelOffset<'caller>),
-    /// Only over a gap or past the end. An owner last `checked` that at this lease generation and this size of the file.
-    Blank {
+    /// At `offset`, but only if that is in a gap or past the end. `checked` has the lease generation and the file's
+    /// size at which an owner last verified this.
+    IfUnwritten {
         offset: u64,
         checked: Option<(u64, u64)>,
     },
@@ -77,45 +78,51 @@ enum Position<'caller> {
 impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
-            Self::At(offset) | Self::FromKernel(KernelOffset { offset, .. }) | Self::Blank { offset, .. } => {
-                Some(offset)
-            }
+            Self::At(offset)
+            | Self::FromKernel(KernelOffset { offset, .. })
+            | Self::IfUnwritten { offset, .. } => Some(offset),
             Self::End | Self::AnyEnd => None,
         }
     }
 }
 
-/// Where a kernel wants a write. It gives an append the size that it last saw for an offset, and does not
-/// always say that it is one.
+/// The position that the kernel gave a write. For an append, the kernel passes the size that it last saw as the offset,
+/// and does not always say that the write is an append.
 #[derive(Clone, Copy)]
 pub struct KernelOffset<'caller> {
     pub offset: u64,
     /// `None` if the write cannot be an append. Otherwise, the size of the file at which `offset` is right either way.
     pub expected_size: Option<u64>,
-    /// Finds out, at some cost. Not called where the answer is known or makes no difference.
+    /// Finds out whether the write is an append, which is slow. Not called if the answer is known or makes no
+    /// difference.
     pub write_kind: &'caller dyn Fn() -> WriteKind,
 }
 
+/// Whether a write from the kernel belongs at its offset or at the end of the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteKind {
+    /// An ordinary write, at its offset.
     Offset,
+    /// An append, which goes to the file's true end whatever its offset.
     Append,
-    /// It goes to its offset if it replaces nothing there but the zeros of a gap, and otherwise fails with `EAGAIN`.
+    /// Either of the two. The write goes to its offset if it replaces nothing there but the zeros of a gap, and
+    /// otherwise fails with `EAGAIN`.
     Unknown,
 }
 
-/// What a caller offers so that a write which is only going to be buffered takes less of its time.
+/// Optional ways to make a buffered write return sooner.
 #[derive(Clone, Copy, Default)]
 pub struct WriteOptions<'caller> {
     /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
     /// file is locked meanwhile, so this must be quick and must not call back.
     pub accepted: Option<&'caller dyn Fn()>,
-    /// The write's bytes must lie within it.
+    /// Memory that the client may send from without copying. The write's bytes must lie within it.
     pub zero_copy: Option<&'caller ZeroCopyBuffer>,
 }
 
 impl KernelOffset<'_> {
-    /// Whether the offset is right whatever was meant. Only an owner knows the size for certain.
+    /// Whether the offset is right both for an append and for an ordinary write. Only an owner knows the size for
+    /// certain.
     fn is_certain(&self, state: &State) -> bool {
         self.expected_size.is_none_or(|size| state.owner.is_some() && size == state.attributes.size)
     }
@@ -127,8 +134,8 @@ impl Client {
         self.change(handle, |file| {
             let mut range = range_of(offset, bytes.len() as u64)?;
             while !range.is_empty() {
-                let longest = range.start + MAX_STEP_BYTES as u64;
-                let end = if range.end <= longest { range.end } else { longest / CHUNK * CHUNK };
+                let max_end = range.start + MAX_STEP_BYTES as u64;
+                let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
                 self.core.write(file, Position::At(range.start), step, WriteOptions::default())?;
                 range.start = end;
@@ -173,7 +180,7 @@ impl Client {
         file.check_writes(&file.inode.state.lock())?;
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
-            // A write of unknown meaning is refused before it begins, and its caller goes on.
+            // `EAGAIN` refuses a write of unknown kind before it begins, so the handle stays usable.
             if !error.is_errno(Errno::AGAIN) {
                 file.record_write_error(error);
             }
@@ -212,8 +219,8 @@ impl Write<'_> {
 }
 
 impl Core {
-    /// Returns where the bytes went, if the position is [`Position::End`]. The lease may change during any wait, so
-    /// an attempt that has waited returns `None`, and the next begins by looking at it again.
+    /// Returns the offset written at, if the position is [`Position::End`]. The lease may change during any wait, so an
+    /// attempt that has waited returns `None`, and the next attempt checks the lease again.
     fn write(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -242,18 +249,20 @@ impl Core {
                     write.position = match Guard::unlocked(state, kernel_offset.write_kind) {
                         WriteKind::Offset => Position::At(kernel_offset.offset),
                         WriteKind::Append => Position::AnyEnd,
-                        WriteKind::Unknown => Position::Blank { offset: kernel_offset.offset, checked: None },
+                        WriteKind::Unknown => {
+                            Position::IfUnwritten { offset: kernel_offset.offset, checked: None }
+                        }
                     };
                     None
                 }
-                Position::Blank { offset, .. } if write.may_stay_shared(state, offset) => {
+                Position::IfUnwritten { offset, .. } if write.may_stay_shared(state, offset) => {
                     self.attempt_as_sharer(state, &mut write)?
                 }
-                Position::Blank { offset, checked }
+                Position::IfUnwritten { offset, checked }
                     if checked != Some((state.lease_generation, state.attributes.size))
                         || state.owner.is_none() =>
                 {
-                    self.check_blank(state, &mut write, offset)?;
+                    self.check_unwritten(state, &mut write, offset)?;
                     None
                 }
                 _ if state.owner.is_some() => self.attempt_as_owner(state, &mut write)?,
@@ -265,9 +274,14 @@ impl Core {
         }
     }
 
-    /// A refusal can be made under any lease. But zeros count only if an owner found them, or another host could write
-    /// there between the check and the write.
-    fn check_blank(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write, offset: u64) -> Result<()> {
+    /// Fails with `EAGAIN` if the write would replace data. Data found under any lease is reason to refuse. But only an
+    /// owner may conclude that there is none, or another host could write there between the check and the write.
+    fn check_unwritten(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        offset: u64,
+    ) -> Result<()> {
         let (size, is_owner) = (state.attributes.size, state.owner.is_some());
         let checked = is_owner.then_some((state.lease_generation, size));
         // Zeros that lie above every gap were written by someone, so they are data.
@@ -282,18 +296,18 @@ impl Core {
                 return Err(Errno::AGAIN.into());
             }
         }
-        (write.position, write.want) = (Position::Blank { offset, checked }, Want::Own);
+        (write.position, write.want) = (Position::IfUnwritten { offset, checked }, Want::Own);
         Ok(())
     }
 
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
         let (inode, bytes) = (&write.file.inode, write.bytes);
         let outcome = match (write.position, write.position.offset()) {
-            (Position::Blank { offset, .. }, _) => self.attempt_blank_shared(state, write, offset),
+            (Position::IfUnwritten { offset, .. }, _) => self.attempt_unwritten_shared(state, write, offset),
             (_, Some(offset)) => self.attempt_shared(state, write, offset),
             (_, None) => {
-                let may_hurry = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
-                self.append_shared(inode, state, bytes, may_hurry).map(Some)
+                let may_return_early = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
+                self.append_shared(inode, state, bytes, may_return_early).map(Some)
             }
         };
         match outcome {
@@ -334,18 +348,19 @@ impl Core {
         else {
             return Ok(None);
         };
-        // The position was judged by this size, and another thread may write while the crossing is prepared.
+        // The position was chosen for this size, and another thread may write while the chunk is being copied.
         let size = state.attributes.size;
         if crosses
-            && !(self.prepare_to_cross(inode, state, &range, &mut credit)? && state.attributes.size == size)
+            && !(self.prepare_to_cross_eof(inode, state, &range, &mut credit)?
+                && state.attributes.size == size)
         {
             return Ok(None);
         }
         write.write_options.accepted.inspect(|accepted| accepted());
-        let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
+        let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];
-            match &kept {
+            match &zero_copy_chunks {
                 Some((memory, indexes)) if indexes.contains(&piece.index) => {
                     self.send_uncopied(inode, state, piece, memory.slice_ref(bytes));
                 }
@@ -355,7 +370,8 @@ impl Core {
         Ok(Some(offset))
     }
 
-    /// Memory to buffer `range` in. What it had to wait for is left in `reserved`, for the next attempt.
+    /// Takes the memory to buffer `range` in. Returns `None` if it had to wait, and leaves any credit that it got in
+    /// `reserved`, for the next attempt.
     fn credit_for(
         self: &Arc<Self>,
         file: &OpenFile,

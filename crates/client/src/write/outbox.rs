@@ -1,10 +1,11 @@
-//! When a writer may send each dirty chunk, and what its next commit must say, as a pure state machine. It
-//! never looks into the bytes, which are `Dirty` while they can change and `Frozen` while they are sent.
+//! A pure state machine that decides when a writer may send each dirty chunk, and what its next commit must say. It
+//! never reads the bytes, which are `Dirty` while they can change and `Frozen` while they are sent.
 //!
 //! Invariants:
 //! - A chunk has at most one send in progress, so an overwrite waits until the chunk's chain is chosen. None
 //!   begins while a read of the chunk is in progress.
-//! - An index is bound only once in an epoch, since a chain that lost once is on its way to being cleared.
+//! - An index is bound only once in an epoch, because the copies that lost its race are being deleted, and a new copy
+//!   would have the same identifier.
 //! - A commit names every chunk that was placed, and every loser, since the commit before.
 
 use std::collections::BTreeMap;
@@ -15,18 +16,23 @@ use catena_types::{ChainId, Epoch, Layout, Place};
 
 use super::race::Placed;
 
+/// One file's buffered chunks, and the chunks that it has placed since the last commit.
 pub struct Outbox<Dirty, Frozen> {
+    /// By chunk index.
     pub buffers: BTreeMap<u64, ChunkBuffer<Dirty, Frozen>>,
     bound: Layout,
     discarded: Vec<(u64, ChainId)>,
 }
 
-/// A chunk with something in progress.
+/// One chunk that is dirty, is being sent or is being read.
 pub struct ChunkBuffer<Dirty, Frozen> {
+    /// Written, and not yet sent.
     pub dirty: Option<Dirty>,
     /// The dirty bytes should be sent as soon as they may.
     pub is_due: bool,
+    /// The bytes of the send in progress.
     pub sending: Option<Frozen>,
+    /// Reads in progress, which delay the next send.
     pub readers: u32,
 }
 
@@ -49,7 +55,7 @@ impl<Dirty, Frozen> ChunkBuffer<Dirty, Frozen> {
 }
 
 impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
-    /// The bytes of the chunk's next send, if that is due and may begin. A chunk that is at rest is forgotten.
+    /// The bytes of the chunk's next send, if that is due and may begin. An idle chunk's buffer is removed.
     pub fn begin_send(&mut self, index: u64, freeze: impl FnOnce(Dirty) -> Frozen) -> Option<Frozen> {
         let buffer = self.buffers.get_mut(&index).filter(|buffer| buffer.readers == 0)?;
         if !buffer.has_writes() {
@@ -62,7 +68,7 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
         Some(frozen)
     }
 
-    /// Begins a send of bytes that were never dirty, for a chunk that is at rest.
+    /// Begins a send of bytes that were never dirty, for a chunk that has no buffer.
     pub fn begin_first_send(&mut self, index: u64, frozen: Frozen) {
         let earlier =
             self.buffers.insert(index, ChunkBuffer { sending: Some(frozen), ..ChunkBuffer::default() });
@@ -104,7 +110,8 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
         self.buffers.values_mut().for_each(|buffer| (buffer.dirty, buffer.is_due) = (None, false));
     }
 
-    /// Only then may a commit be cut: its size would otherwise cover bytes that are on no chain.
+    /// Whether every write has been sent. Only then may a commit be sealed: its size would otherwise cover bytes that
+    /// are on no chain.
     pub fn is_drained(&self) -> bool {
         if Bug::SizeBeforeChunks.is_on() {
             return self.buffers.values().all(|buffer| buffer.dirty.is_none());
@@ -123,7 +130,7 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
         (bound, self.discarded.extract_if(.., |(index, _)| indexes.contains(index)).collect())
     }
 
-    /// The chunks created since the last cut, and the copies that lost.
+    /// Takes the chunks created since the last seal, and the copies that lost their races.
     pub fn seal(&mut self) -> (Layout, Vec<(u64, ChainId)>) {
         (std::mem::take(&mut self.bound), std::mem::take(&mut self.discarded))
     }

@@ -1,9 +1,9 @@
 //! A file that this client owns: its buffered writes, and the commits that publish them.
 //!
 //! - A chunk's contents are what its chain has, then what is being sent, then what is dirty. The
-//!   [`Outbox`] decides when each send may begin.
-//! - A commit is cut while writes are held back and everything has been sent, so its size never falls
-//!   inside a call, and never covers a byte that is not on its chain.
+//!   `Outbox` decides when each send may begin.
+//! - A commit is sealed while new writes are held back and everything has been sent. So its size never falls inside one
+//!   call's bytes, and never covers a byte that is not on its chain.
 //! - Once a send has failed nothing more is committed. The file goes back to its last commit, and every
 //!   handle that is open reports the failure, so a missing chunk never passes for a hole.
 
@@ -30,13 +30,13 @@ impl State {
     }
 
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
-    fn note_allocated(&mut self, new_chunks: u64) {
+    fn record_allocated(&mut self, new_chunks: u64) {
         let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
         self.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(self.attributes.size);
     }
 
     /// For an owner that has changed these bytes. An empty range only makes the file at least that long.
-    pub(super) fn note_written(&mut self, Range { start, end }: Range<u64>) {
+    pub(super) fn record_written(&mut self, Range { start, end }: Range<u64>) {
         let now = Timestamp::now();
         let attributes = &mut self.attributes;
         if start > attributes.size {
@@ -62,9 +62,9 @@ impl Core {
     ) {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
-        state.note_written(piece.start()..piece.start() + u64::from(piece.length));
+        state.record_written(piece.start()..piece.start() + u64::from(piece.length));
         let buffer = state.owner.as_ref().expect("only an owner buffers").outbox.buffers.get(&piece.index);
-        state.note_allocated(u64::from(is_hole && !buffer.is_some_and(ChunkBuffer::has_writes)));
+        state.record_allocated(u64::from(is_hole && !buffer.is_some_and(ChunkBuffer::has_writes)));
         self.add_dirty(inode, state, (piece, bytes), is_streaming, credit);
     }
 
@@ -76,8 +76,8 @@ impl Core {
         piece: Piece,
         bytes: Bytes,
     ) {
-        state.note_written(piece.start()..piece.start() + CHUNK);
-        state.note_allocated(1);
+        state.record_written(piece.start()..piece.start() + CHUNK);
+        state.record_allocated(1);
         self.send_whole(inode, state, piece.index, bytes);
     }
 
@@ -91,7 +91,8 @@ impl Core {
         let Some(epoch) = state.mode.epoch() else { return Ok(()) };
         let punches = |state: &mut State| state.owner_at(epoch).map(|owner| owner.punches);
         for piece in pieces(range.clone()) {
-            // Buffered bytes must not be laid over a chunk from the other side of a clearing.
+            // If a hole is punched during the read, the buffered bytes and the chunk's may be from different sides of
+            // the punch, so read again.
             let mut before = None;
             while std::mem::replace(&mut before, punches(state)) != before {
                 self.read_owned_piece(inode, state, epoch, piece, &mut into[piece.in_buffer(range.start)])?;
@@ -116,7 +117,7 @@ impl Core {
                 buffer.views().for_each(|view| view.overlay(piece.offset, into));
                 return Ok(());
             }
-            // Otherwise a stream of readers could hold a send back for ever.
+            // New readers wait for a send that is due, or a stream of readers could delay it for ever.
             if !buffer.is_due {
                 buffer.readers += 1;
                 break buffer.sending.clone();
@@ -176,16 +177,17 @@ impl Core {
         outcome
     }
 
-    /// Returns once every write that this client has made to the file is durable, or has been added to the
-    /// inode's faults.
+    /// Returns once every write that this client has made to the file is durable, or has been recorded as dropped in
+    /// the inode's errors.
     pub fn sync(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        inode.wait_while(state, State::is_in_flux)?;
+        inode.wait_while(state, State::is_mode_ending)?;
         let lease_generation = state.lease_generation;
         if state.owner.as_ref().is_some_and(|owner| owner.has_changes() || owner.is_committing) {
             self.with_drained(inode, state, |state| self.commit_and_keep(inode, state))?;
-            // Someone who began to give the file up meanwhile may have taken the writes into their commit.
+            // A thread that began to give up the file meanwhile may have taken the writes into its own commit.
             inode.wait_while(state, |state| {
-                state.leaving.is_some() || (state.lease_generation == lease_generation && state.is_in_flux())
+                state.committing_epoch.is_some()
+                    || (state.lease_generation == lease_generation && state.is_mode_ending())
             })?;
         }
         self.publish(inode, state, 0..u64::MAX)?;
@@ -202,7 +204,7 @@ impl Core {
         let (commit, epoch) = (owner.seal(inode.id, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
         let (outdated, changes) = (owner.durable_eofs.len(), owner.changes);
-        state.note_durable_eof();
+        state.record_durable_eof();
         inode.changed.notify_all();
         match send_commit(inode, state, commit) {
             Ok(()) => {
@@ -227,7 +229,7 @@ impl Core {
             let (has_writes_at_risk, commit) =
                 (owner.has_writes_at_risk(), owner.seal(inode.id, &attributes, then));
             let then = commit.after;
-            state.leaving = Some(commit.epoch);
+            state.committing_epoch = Some(commit.epoch);
             let (layout, lease_generation) = (state.end_mode(), state.lease_generation);
             match send_commit(inode, state, commit) {
                 // A change of leader in between has raised the lease generation.
@@ -238,15 +240,15 @@ impl Core {
                 Err(_) if then == AfterCommit::Abandon => {}
                 Err(error) => {
                     if has_writes_at_risk {
-                        note_dropped_writes(inode, state, error);
+                        record_dropped_writes(inode, state, error);
                     } else {
-                        note_failure(state, error);
+                        record_failure(state, error);
                     }
-                    let release = state.abandonment(inode.id);
+                    let release = state.abandoning_release(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
             }
-            state.leaving = None;
+            state.committing_epoch = None;
         })
         .map(drop)
     }
@@ -270,21 +272,21 @@ impl Core {
         else {
             return Ok(false);
         };
-        let is_owner = state.owner.is_some() && !state.is_in_flux() && inode.session.is_valid();
+        let is_owner = state.owner.is_some() && !state.is_mode_ending() && inode.session.is_valid();
         if !is_owner || size > catena_types::MAX_FILE_BYTES || (size < state.attributes.size && !only_grow) {
             return Ok(false);
         }
         if state.missing_quota(&(size..size)).is_some() {
             return Ok(false);
         }
-        let faults = state.faults.clone();
-        state.note_written(size..size);
+        let errors = state.errors.clone();
+        state.record_written(size..size);
         self.sync(inode, state)?;
-        state.faults.check_writes_since(&faults)?;
+        state.errors.check_writes_since(&errors)?;
         Ok(true)
     }
 
-    /// Drops the owner's buffered writes, and has the file given back.
+    /// Drops the owner's buffered writes, and gives up the file in the background.
     pub(super) fn fail_owner(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -297,7 +299,7 @@ impl Core {
         owner.sends.cancelled.store(true, Ordering::Relaxed);
         owner.outbox.drop_dirty();
         state.lease_generation += 1;
-        note_dropped_writes(inode, state, error);
+        record_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
         self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
@@ -315,19 +317,19 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
 }
 
 /// Fails the open handles, and leaves the error for the next sync through any handle.
-pub(super) fn note_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
+pub(super) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
     tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
-    note_failure(state, error);
-    state.faults.note_dropped_writes();
+    record_failure(state, error);
+    state.errors.record_dropped_writes();
 }
 
-fn note_failure(state: &mut State, error: Error) {
+fn record_failure(state: &mut State, error: Error) {
     if error.is(meta::Error::Revoked)
         || error.is(meta::Error::SessionEnded)
         || error.is_refusal(&Refusal::Fenced)
     {
-        state.faults.lose();
+        state.errors.lose();
     } else {
-        state.faults.fail(error.for_open_file());
+        state.errors.fail(error.for_open_file());
     }
 }

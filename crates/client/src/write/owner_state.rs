@@ -14,7 +14,7 @@ use super::outbox::Outbox;
 pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
-    /// The allocated size up to which it may grow the file without asking.
+    /// The allocated size up to which the owner may grow the file without asking meta.
     pub(super) quota_grant: u64,
     pub(super) sends: Arc<Sends>,
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
@@ -23,15 +23,18 @@ pub(crate) struct Owner {
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
     pub(super) changes: u64,
     pub(super) durable_changes: u64,
-    /// Someone is preparing or making a commit or a [merge](super::merge), and while it drains, writes wait.
+    /// A thread is preparing or making a commit or a [merge](super::merge).
     pub(super) is_committing: bool,
+    /// New writes wait, so that the sends in progress can finish.
     pub(super) is_draining: bool,
     pub has_failed: bool,
     /// When a mapping's pages were last [merged](super::merge).
     pub(super) merged: Moment,
-    /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
+    /// Rises before and after each patch that punches a hole. Such a patch bypasses the outbox, and so does not wait
+    /// for readers.
     pub(super) punches: u64,
-    /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
+    /// The sizes, inside a chunk, to which meta may [truncate the file](super::durable_eof) if this host is lost. There
+    /// are two while a commit is in flight.
     pub(super) durable_eofs: Vec<u64>,
 }
 

@@ -11,13 +11,14 @@ use catena_wire::meta::{PendingAppend, Serial};
 use crate::budget::Credit;
 use crate::session::Ticket;
 
+/// The records, by the serial that meta gave each.
 #[derive(Default)]
 pub(crate) struct PendingAppends(BTreeMap<Serial, Record>);
 
 #[derive(Clone)]
 pub(super) struct Record {
     pub bytes: Bytes,
-    /// This host writes it to the chains, and meta needs only its length.
+    /// This host writes the record to the chains, and meta needs only its length.
     pub is_direct: bool,
     pub ticket: Arc<Ticket>,
     pub _credit: Option<Arc<Credit>>,
@@ -28,11 +29,13 @@ impl PendingAppends {
         self.0.is_empty()
     }
 
+    /// When the oldest record was sent.
     pub fn since(&self) -> Option<Moment> {
         self.0.values().next().map(|record| record.ticket.sent)
     }
 
-    pub fn unwritten(&self, inode: InodeId) -> impl Iterator<Item = PendingAppend> {
+    /// The records as a new leader needs them.
+    pub fn for_join(&self, inode: InodeId) -> impl Iterator<Item = PendingAppend> {
         self.0.iter().map(move |(&serial, record)| PendingAppend {
             inode,
             sequence: record.ticket.sequence,

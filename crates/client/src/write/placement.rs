@@ -1,12 +1,13 @@
-//! Binds a new chunk to a chain at the last moment, and to another if that one lags.
+//! Binds a new chunk to a chain just before it is sent, and to another chain if the first is slow.
 //!
-//! A file's first chunks are dealt over a list of the least loaded healthy chains, and the rest over the whole cluster,
-//! which keeps its layout to two runs. While many chains are unhealthy, lists serve for the rest too. A chunk whose chain
-//! has turned bad, refuses it, or falls well behind the chunks sent
-//! with it is written to a second chain too. The [`Race`] picks the winner, and the others are
-//! reported to meta as garbage. Nobody can see any of the copies before the owner commits its choice.
+//! A file's first chunks are striped over a list of the least loaded healthy chains, and the rest over the whole
+//! cluster, which keeps its layout to two runs. While many chains are unhealthy, lists are used for the rest too.
 //!
-//! A chunk also leaves its stripe, with no second copy, if this client's writes are piling up on one of its chain's servers.
+//! If a chunk's chain becomes unhealthy, refuses the chunk, or is much slower than other chains, the chunk is also
+//! written to a second chain. The [`Race`] picks the winner, and the other copies are reported to meta as garbage. No
+//! reader can see any copy before the owner commits its choice.
+//!
+//! A chunk is also redirected, with no second copy, if this client's writes are queueing on one of its chain's servers.
 
 use std::cell::Cell;
 use std::sync::OnceLock;
@@ -66,7 +67,7 @@ struct Round<'a> {
     hedging: &'a Mutex<Hedging>,
     new: &'a NewChunk<'a>,
     race: Mutex<Race>,
-    /// The first failure that waiting would not cure. It counts only if no chain takes the chunk.
+    /// The first error that a retry would not cure. It is returned only if no chain takes the chunk.
     error: OnceLock<Error>,
 }
 
@@ -77,10 +78,10 @@ impl Round<'_> {
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
             let (began, was_avoided) = (Moment::now(), self.io.chunks.is_avoided(chain));
-            let has_turned_bad =
+            let became_unhealthy =
                 || !was_avoided && self.io.chunks.is_avoided(chain) && !self.io.chunks.links_are_full();
             let while_waiting = || {
-                if !has_hedged.get() && !self.is_over() && (has_turned_bad() || self.lags(chain, began)) {
+                if !has_hedged.get() && !self.is_over() && (became_unhealthy() || self.lags(chain, began)) {
                     has_hedged.set(self.hedge(scope, rank + 1));
                 }
                 self.is_over()
@@ -106,7 +107,8 @@ impl Round<'_> {
     }
 
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
-        // Behind deep queues its peers are slow too, and the eviction would come before the write lagged.
+        // With deep queues the other writes are slow too, so the manager would evict a dead server before this write
+        // counted as late.
         if Moment::now() - began >= SILENCE_AFTER && self.io.chunks.has_gone_silent(chain) {
             return true;
         }

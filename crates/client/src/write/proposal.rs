@@ -13,15 +13,16 @@ use crate::piece::CHUNK;
 use crate::{Result, interrupt};
 
 impl Core {
-    /// Returns whether every write to the file is now durable. If not, that takes a commit.
+    /// Returns whether every write to the file is now durable. If not, the caller must commit.
     pub fn propose(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
         let Some(proposal) = self.draft_proposal(state) else { return Ok(false) };
         let call =
             || interrupt::shielded(|| inode.session.call(Operation::Propose { inode: inode.id, proposal }));
         // The chunk may have gone to another chain instead, and the file may have been given up meanwhile.
         let holds = |state: &mut Guard<'_>, is_recorded| {
-            state.note_durable_eof();
-            let holds = is_recorded && !state.is_in_flux() && state.layout.place(0) == Some(proposal.place());
+            state.record_durable_eof();
+            let holds =
+                is_recorded && !state.is_mode_ending() && state.layout.place(0) == Some(proposal.place());
             if let Some(owner) = state.owner.as_mut().filter(|_| holds) {
                 owner.durable_changes = owner.changes;
             }
@@ -37,7 +38,10 @@ impl Core {
         let (owner, attributes) = (state.owner.as_ref()?, &state.attributes);
         let is_new_and_small =
             state.layout.is_empty() && attributes.size < CHUNK && owner.outbox.has_only_first_chunk();
-        if !is_new_and_small || owner.is_committing || state.is_in_flux() || !state.pending_appends.is_empty()
+        if !is_new_and_small
+            || owner.is_committing
+            || state.is_mode_ending()
+            || !state.pending_appends.is_empty()
         {
             return None;
         }

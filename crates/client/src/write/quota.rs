@@ -10,8 +10,8 @@ use crate::piece::{CHUNK, indexes};
 use crate::{Error, Result};
 
 impl State {
-    /// The allocated size that an owner must be allowed before it writes `range`, unless it is already.
-    /// An empty range only makes the file that long.
+    /// The quota grant that an owner needs before it writes `range`, or `None` if its grant is enough. An empty range
+    /// only makes the file that long.
     pub(super) fn missing_quota(&self, range: &Range<u64>) -> Option<u64> {
         let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
         let is_new = |index: &u64| {

@@ -12,10 +12,12 @@ use std::collections::BTreeSet;
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, Place, Run};
 
+/// How many chains may be receiving one new chunk at the same time.
 pub const MAX_COPIES_AT_ONCE: usize = 3;
 /// When this many chains on different drives are full, so is the cluster.
 const MAX_CHAINS_IN_A_ROUND: usize = 8;
 
+/// The chains that one new chunk has been sent to, and which of them acknowledged it first.
 pub struct Race {
     /// The run of one chunk that the stripe asks for.
     preferred: Run,
@@ -24,7 +26,9 @@ pub struct Race {
     winner: Option<ChainId>,
 }
 
+/// The outcome of a [`Race`].
 pub struct Placed {
+    /// The chunk's place, as a run of one chunk.
     pub run: Run,
     /// Chains that may hold a copy too.
     pub losers: Vec<ChainId>,
@@ -42,7 +46,8 @@ impl Race {
         self.round[0]
     }
 
-    /// A chain for one more copy, if the round goes on. `choose` must give none of the chains that it is shown.
+    /// A chain for one more copy, if the round goes on. `choose` is passed the chains tried so far, and must return
+    /// another.
     pub fn another_chain(&mut self, choose: impl FnOnce(&[ChainId]) -> Option<ChainId>) -> Option<ChainId> {
         if self.is_won() || self.round.len() >= MAX_CHAINS_IN_A_ROUND {
             return None;

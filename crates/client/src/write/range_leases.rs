@@ -1,4 +1,5 @@
-//! The record of the range leases that a client holds on one file. [`super::ranges`] has the operations and their invariants.
+//! The record of the range leases that a client holds on one file. [`super::ranges`] has the operations and their
+//! invariants.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -61,7 +62,7 @@ impl RangeLeases {
     }
 
     /// `size` is the published size, as far as this client knows it.
-    pub(super) fn note_written(&mut self, piece: Piece, size: u64) {
+    pub(super) fn record_written(&mut self, piece: Piece, size: u64) {
         let mut ends = self.chunks.range(piece.index.saturating_sub(1)..=piece.index).map(|(_, it)| it.end);
         let leaves_gap = piece.start() > size && ends.all(|end| piece.start() > end);
         let written = self.chunks.get_mut(&piece.index).expect("the chunk is leased");
@@ -71,8 +72,9 @@ impl RangeLeases {
         }
     }
 
-    /// Adds the chunks that had better be returned with those at `indexes`: written ones that continue them past the
-    /// `size`, and unwritten ones that follow an unwritten one. Those were leased ahead into another writer's slice.
+    /// Extends `indexes` to the chunks that should be returned with them. Adjacent written chunks past `size` are
+    /// added, so that no hole is published before the new end. So are unwritten chunks that follow an unwritten chunk:
+    /// they were leased ahead into another writer's slice.
     pub(super) fn widened(&self, Range { mut start, mut end }: Range<u64>, size: u64) -> Range<u64> {
         let written_end = |index: u64| self.chunks.get(&index).map(|written| written.end);
         let grows = |index: u64| written_end(index).is_some_and(|end| end > size);

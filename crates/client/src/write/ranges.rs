@@ -1,8 +1,9 @@
 //! Write-behind in a shared file, under *range leases*.
 //!
 //! A sequential writer leases the holes ahead of it. It buffers its writes to them, and [sends](super::send) each chunk
-//! to a chain of its own choice, as an owner does. It *publishes* the chunks at a sync, or when meta recalls them because
-//! someone needs those chunks or the file's size. This host's own reads and `stat` calls go through such a recall too.
+//! to a chain of its own choice, as an owner does. It *publishes* the chunks at a sync, or when meta recalls them
+//! because someone needs those chunks or the file's size. This host's own reads and `stat` calls go through such a
+//! recall too.
 //!
 //! Invariants:
 //! - The inode's layout and size hold only what has been published, so the rest of the client treats a leased chunk as
@@ -20,7 +21,7 @@ use catena_types::{Epoch, Moment};
 use catena_wire::meta::{self, LeaseMode, Operation, Reply, Want};
 
 use super::behind::Sends;
-use super::owner::note_dropped_writes;
+use super::owner::record_dropped_writes;
 use super::range_leases::{RangeLeases, Written};
 use super::shared::pinning_mode;
 use super::zero_copy::Uncopied;
@@ -34,10 +35,10 @@ use crate::{Error, Result, interrupt};
 const MIN_STREAM_BYTES: u64 = CHUNK / 2;
 /// A lease reaches ahead by twice what its writer has written in sequence, within these bounds, in chunks.
 const AHEAD: std::ops::RangeInclusive<u64> = 8..=256;
-/// A call whose leases are recalled before it can use them is written through in the end.
+/// If a call's leases are recalled this many times before it can use them, it is written through.
 const MAX_REQUESTS_PER_CALL: u8 = 3;
 
-/// What one call may still ask for.
+/// How many more range leases one call may request, and how far ahead they should reach.
 #[derive(Clone, Copy)]
 pub(super) struct LeaseRequests {
     left: u8,
@@ -63,7 +64,7 @@ impl State {
 }
 
 impl Write<'_> {
-    /// The first use notes the write in the file's streams.
+    /// The first call records the write in the file's streams.
     fn lease_requests(&mut self, state: &mut State, offset: u64) -> &mut LeaseRequests {
         let length = self.bytes.len() as u64;
         self.lease_requests.get_or_insert_with(|| {
@@ -108,9 +109,10 @@ impl Core {
         Ok(write.advance(offset, bytes.len()))
     }
 
-    /// For a write that may be an append, and so must replace no data. Two rights prove that without ownership: a lease
-    /// on chunks in which nothing was written from there on, and a reservation past the end. One must cover the whole write.
-    pub(super) fn attempt_blank_shared(
+    /// For a write that may be an append, and so must replace no data. Without ownership there are two proofs of that:
+    /// a lease on chunks in which nothing has been written from `offset` on, or a reservation past the end of the file.
+    /// A single proof must cover the whole write.
+    pub(super) fn attempt_unwritten_shared(
         self: &Arc<Self>,
         state: &mut Guard<'_>,
         write: &mut Write,
@@ -134,7 +136,7 @@ impl Core {
     }
 
     /// Waits for a publication of the write's chunks, or asks for a lease on its holes. Returns false if it did either,
-    /// and the write must look at its lease again.
+    /// and the write must check its lease again.
     fn prepare_leases(&self, state: &mut Guard<'_>, write: &mut Write, range: &Range<u64>) -> Result<bool> {
         let (inode, needed) = (&write.file.inode, indexes(range));
         if state.shared.ranges.as_ref().is_some_and(|ranges| ranges.is_publishing(&needed)) {
@@ -172,13 +174,13 @@ impl Core {
             return Ok(None);
         };
         write.write_options.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
-        let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
+        let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);
             let previous = piece.index.checked_sub(1).and_then(|index| state.leased_chunk(index));
             let is_streaming = previous.is_some_and(|written| written.end == piece.start());
-            state.shared.ranges.as_mut().expect("the range is leased").note_written(piece, size);
-            match &kept {
+            state.shared.ranges.as_mut().expect("the range is leased").record_written(piece, size);
+            match &zero_copy_chunks {
                 Some((memory, indexes)) if indexes.contains(&piece.index) => {
                     self.send_whole(inode, state, piece.index, memory.slice_ref(bytes));
                 }
@@ -190,7 +192,7 @@ impl Core {
     }
 
     /// Returns the leases on these chunks. Every write that this client has made to them is then durable, or has been
-    /// added to the inode's faults.
+    /// recorded as dropped in the inode's errors.
     pub fn publish(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -247,14 +249,14 @@ impl Core {
         Ok(())
     }
 
-    /// Drops the writes that have not been published, and has the shared mode abandoned.
+    /// Drops the writes that have not been published, and abandons the shared mode in the background.
     pub(super) fn fail_ranges(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, error: Error) {
         let Some(ranges) = state.shared.ranges.as_mut().filter(|ranges| !ranges.has_failed) else { return };
         ranges.has_failed = true;
         ranges.sends.cancelled.store(true, Ordering::Relaxed);
         ranges.outbox.drop_dirty();
         state.shared.in_doubt = true;
-        note_dropped_writes(inode, state, error);
+        record_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
         self.recalls.run(move || _ = core.leave_sharing(&inode, &mut inode.state.lock()));

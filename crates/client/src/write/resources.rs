@@ -15,15 +15,15 @@ use super::stalls::Stalls;
 use crate::budget::Budget;
 use crate::inode::Inode;
 
-/// A write first takes enough for the chunks that it touches, and gives back what it does not use.
+/// A write first takes enough for every chunk that it touches, and returns what it does not use.
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 pub(super) const SENDERS: usize = 32;
-/// Apart from write-behind's memory, which a checkpoint keeps full.
+/// Separate from the write budget, which a checkpoint keeps full.
 const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
 /// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
 /// that is repeated after a failover.
 const MAX_PENDING_DIRECT_BYTES: usize = 16 << 20;
-/// One for each record in progress.
+/// Each direct append in progress needs a thread.
 const APPEND_THREADS: usize = 256;
 
 /// Only the write path can use these.

@@ -1,5 +1,5 @@
-//! Write-behind, for an owner or under range leases: buffers dirty chunks, and sends many at once to the chains, each on
-//! a thread of the pool.
+//! Write-behind, for an owner or under range leases: buffers dirty chunks, and sends many at once to the chains, each
+//! on a thread of the pool.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,8 +23,8 @@ use crate::inode::{Inode, State};
 use crate::piece::{Piece, indexes};
 use crate::{Error, Result};
 
-/// Each patch of a chunk waits for the one before. Past this many, it is quicker to read what lies
-/// between the runs and send one.
+/// A chunk's patches are sent one after another. With more runs than this, it is quicker to read the bytes between them
+/// and send a single patch.
 const MAX_PATCHES: usize = 3;
 /// Writes up to this size have their own memory and threads, as they do on the storage servers.
 pub(super) const SMALL_WRITE_BYTES: usize = 128 << 10;
@@ -82,7 +82,7 @@ impl Core {
         self.start_send(inode, state, index, frozen);
     }
 
-    /// Starts the chunk's next send if it is due and may begin, and forgets a chunk that is at rest.
+    /// Starts the chunk's next send if it is due and may begin. Removes the chunk's buffer if it is idle.
     pub(super) fn advance(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64) {
         let Some(WriteBehind { outbox, layout, .. }) = state.write_behind() else { return };
         let place = layout.place(index);
@@ -116,8 +116,8 @@ impl Core {
         }
     }
 
-    /// For a writer that is short of memory. While much is being sent it only has to wait, and chunks
-    /// that are still being filled are better left whole.
+    /// Starts sending all dirty chunks, for a writer that is short of memory. If much is being sent already, the writer
+    /// only has to wait, and chunks that are still being filled are better left to fill.
     pub(super) fn make_room(self: &Arc<Self>) {
         let is_stuck = self.writes.overwrites.lock().stuck(Moment::now()) > 0;
         if is_stuck
@@ -127,8 +127,9 @@ impl Core {
         }
     }
 
-    /// Makes up for the senders and the memory that stalled chains hold.
-    pub fn tend_stalls(self: &Arc<Self>, now: Moment) {
+    /// Adds sender threads and budget in place of those that stalled chains hold, and fails the parked sends that were
+    /// cancelled.
+    pub fn compensate_for_stalls(self: &Arc<Self>, now: Moment) {
         let mut overwrites = self.writes.overwrites.lock();
         let stuck = overwrites.stuck(now);
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
@@ -150,7 +151,7 @@ impl Core {
         let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES;
         if is_small { &self.writes.small_senders } else { &self.writes.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
-            // The writer has its next call to make there.
+            // Leave the writer's processor free for its next call.
             bulk.iter().for_each(|_| writers_processor.migrate_away());
             core.transfer(send);
         });
@@ -158,7 +159,7 @@ impl Core {
 
     fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
-        // A whole chunk need not wait for a troubled chain.
+        // A send that replaces a whole chunk may move it off an unhealthy chain.
         let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
         let Some(place) =
             send.place.filter(|place| !is_free(place) || self.io.chunks.looks_healthy(place.chain))

@@ -1,5 +1,6 @@
-//! Write-through to a file that other hosts are using too: the bytes are on their chains before the call returns, and
-//! meta hears only of holes and growth. [Appends](super::appends) and [long writes into holes](super::ranges) go other ways.
+//! Write-through to a file that other hosts are using too. The bytes are on their chains before the call returns, and
+//! meta is told only when a hole is filled or the file grows. [Appends](super::appends) and
+//! [long writes into holes](super::ranges) take other paths.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -83,7 +84,7 @@ impl Core {
             );
         }
         if let Some(error) = outcomes.into_iter().find_map(Result::err) {
-            // A chain that has been fenced is closed to this lease for good. Any other may yet take the write.
+            // A fenced chain rejects this lease's writes for good. After any other error the write may still land.
             let is_fenced = error.is_refusal(&Refusal::Fenced);
             state.shared.in_doubt |= !is_fenced || extends;
             return Err(if is_fenced { meta::Error::Recalled.into() } else { error });
@@ -116,8 +117,8 @@ impl Core {
 
     /// Gives up a shared lease that meta or a chain no longer honours.
     pub(super) fn leave_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        if state.is_shared() && !state.surrendering {
-            let release = self.surrender(inode, state, AfterCommit::Release)?;
+        if state.is_shared() && !state.is_giving_up_mode {
+            let release = self.give_up_mode(inode, state, AfterCommit::Release)?;
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
         Ok(())
@@ -127,7 +128,7 @@ impl Core {
     pub fn report_overwrites(&self, inode: &Inode, state: &mut Guard<'_>) {
         if std::mem::take(&mut state.shared.overwritten) {
             let wrote = Operation::FinishWrite { inode: inode.id, reserved: None };
-            // The bytes are durable whatever becomes of this.
+            // The bytes are durable even if this call fails.
             let _ = Guard::unlocked(state, || inode.session.call(wrote));
         }
     }
@@ -148,8 +149,8 @@ pub(super) fn pinning_mode<T>(
     outcome
 }
 
-/// Sees to it that every chunk in `range` exists, and holds every append that has returned. Returns whether the
-/// write grows the file.
+/// Ensures that every chunk in `range` exists, and contains every append that has returned. Returns whether the write
+/// grows the file.
 fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
     let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
     let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
@@ -171,7 +172,7 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     Ok(reserved.extends)
 }
 
-/// The last item, and so usually the only one, is done on this thread.
+/// Runs `work` on all items at once. The last item, which is usually the only one, runs on this thread.
 pub(super) fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
     std::thread::scope(|scope| {

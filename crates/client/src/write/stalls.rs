@@ -1,8 +1,8 @@
 //! Keeps a chain that takes no writes from holding up the writes to all others.
 //!
-//! A new chunk goes around such a chain, but an overwrite must wait for it, and holds a sender and memory
-//! meanwhile. So once a chain has finished none for a while it counts as *stalled*: the senders that it holds
-//! are replaced, further sends to it wait without one, and its writers get no more memory once that is short.
+//! A new chunk is redirected from such a chain, but an overwrite must wait for it, and holds a sender thread and memory
+//! meanwhile. So a chain that has finished no overwrite for a while counts as *stalled*: the threads that it holds are
+//! replaced, further sends to it are parked without a thread, and its writers get no more memory once memory is short.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl<S> Default for Stalls<S> {
 }
 
 impl<S> Stalls<S> {
-    /// Gives the send back if it may go ahead. Then [`Self::end`] must follow.
+    /// Returns the send if it may go ahead, and then [`Self::end`] must follow. Otherwise parks it.
     pub fn begin(&mut self, chain: ChainId, send: S, now: Moment) -> Option<S> {
         let traffic =
             self.0.entry(chain).or_insert(Traffic { running: 0, last_progress: now, parked: Vec::new() });

@@ -14,13 +14,13 @@ pub(crate) struct Streams(VecDeque<Stream>);
 
 struct Stream {
     bytes: Range<u64>,
-    /// This host has only found a hole in its last chunk, so no other host had been there.
+    /// Each time this host wrote to the stream's last chunk it was a hole, so no other host had written there.
     was_in_hole: bool,
 }
 
 impl Streams {
-    /// Notes a write, and returns how far its stream had come before it. A write continues a stream if it begins where
-    /// that ended, or if it goes from one hole on to the next, as the writer of a sparse slice does.
+    /// Records a write, and returns how far its stream had come before it. A write continues a stream if it begins
+    /// where that ended, or if it goes from one hole on to the next, as the writer of a sparse slice does.
     pub(super) fn extend(&mut self, write: &Range<u64>, is_in_hole: bool) -> u64 {
         for stream in self.0.iter_mut().filter(|it| it.bytes.end.div_ceil(CHUNK) == write.start / CHUNK + 1) {
             stream.was_in_hole &= is_in_hole;

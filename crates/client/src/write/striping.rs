@@ -3,21 +3,24 @@
 use catena_chunk_client::ChunkClient;
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Place, Run, Stripe};
 const STRIPE_WIDTH: usize = 64;
-/// A list is drawn again once this many chunks have had to go around it.
+/// A new list of chains is chosen once this many chunks have been redirected from the old list.
 const MAX_REDIRECTS: usize = 8;
-/// The stripe over the cluster is allowed one more detour for this many chunks. Each adds about 20 bytes to the layout.
+/// The stripe over the cluster is allowed one more redirect for this many chunks. Each adds about 20 bytes to the
+/// layout.
 const CHUNKS_PER_REDIRECT: usize = 32;
-/// With more detours than that, lists take this many chunks: few at first, since the trouble may pass, and then more.
+/// After more redirects than that, this many chunks are striped over lists: few at first, since the chains may recover,
+/// and then more.
 const FALLBACK_CHUNKS: std::ops::RangeInclusive<usize> = 16..=1024;
-/// A list that was drawn while few chains were healthy is drawn again after this many turns.
+/// A list that was chosen while few chains were healthy is replaced after this many rounds.
 const MAX_NARROW_ROUNDS: usize = 4;
-/// Only a file's first 64 GiB go around a backlog. Each such chunk adds to the layout, and meta limits a layout's size.
+/// Only a file's first 64 GiB are redirected from busy servers. Each redirect adds to the layout, and meta limits a
+/// layout's size.
 const BALANCED_CHUNKS: u64 = 1 << 14;
 
 /// One file's current stripes.
 #[derive(Default)]
 pub(super) struct Striping {
-    /// Of the chains that looked healthy when it was drawn.
+    /// A stripe over a list of the chains that looked healthy when it was chosen.
     listed: Option<Stripe>,
     listed_usage: Usage,
     cluster_usage: Usage,
@@ -28,7 +31,7 @@ pub(super) struct Striping {
     pub proposed: Option<ChainId>,
 }
 
-/// The chunks that were offered to a stripe, and how many of them had to go around it.
+/// How many chunks a stripe was asked to place, and how many of them were redirected.
 #[derive(Default)]
 struct Usage {
     chunks: usize,
@@ -36,7 +39,7 @@ struct Usage {
 }
 
 impl Striping {
-    /// The run of one chunk that `index` should be, if any chain takes writes.
+    /// The chunk's preferred place, as a run of one chunk. `None` if no chain takes writes.
     pub fn choose(&mut self, chunks: &ChunkClient, chunk: ChunkId, length: usize) -> Option<Run> {
         // Most files end within their first chunk, and need no stripe.
         if chunk.index > 0 || length == CHUNK_BYTES as usize {
@@ -62,17 +65,17 @@ impl Striping {
         } else if chunk.index >= STRIPE_WIDTH as u64 {
             return Some((Stripe::of_cluster(chunks.chain_count(), chunk.inode)?, &mut self.cluster_usage));
         }
-        self.redraw_if_worn(chunks);
+        self.refresh_list(chunks);
         Some((self.listed.clone()?, &mut self.listed_usage))
     }
 
-    fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
+    fn refresh_list(&mut self, chunks: &ChunkClient) {
         let (full_width, usage) = (STRIPE_WIDTH.min(chunks.chain_count() as usize), &self.listed_usage);
-        let is_sound = |stripe: &Stripe| {
+        let is_usable = |stripe: &Stripe| {
             usage.redirects < MAX_REDIRECTS
                 && (stripe.width() >= full_width || usage.chunks < MAX_NARROW_ROUNDS * stripe.width())
         };
-        if !self.listed.as_ref().is_some_and(is_sound) {
+        if !self.listed.as_ref().is_some_and(is_usable) {
             let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
             (self.listed, self.listed_usage) =
                 ((!chains.is_empty()).then(|| chains.into()), Usage::default());

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - All of a zero-copy buffer's memory counts against the budget for as long as any chunk in it is being sent.
-//! - Only a new chunk is sent from one. It can go around a stalled chain, so it never holds the rest for long.
+//! - Only new chunks are sent from such a buffer. A new chunk can be redirected from a stalled chain, so it never pins
+//!   the whole buffer for long.
 
 use std::ops::Range;
 
@@ -17,7 +18,7 @@ use crate::piece::CHUNK;
 /// Memory that holds a write's bytes, and that the client may keep.
 pub struct ZeroCopyBuffer {
     pub bytes: Bytes,
-    /// What keeping any of it costs.
+    /// The size of the whole allocation, which is charged to the write budget while any part is kept.
     pub memory_bytes: usize,
 }
 
@@ -28,7 +29,8 @@ pub(super) struct Uncopied<'zero_copy> {
 }
 
 impl ZeroCopyBuffer {
-    /// For a writer that buffers. Nothing unless all the whole chunks in `range` are new, and fill at least half of the memory.
+    /// The whole chunks in `range`, for a writer that buffers. `None` unless all of them are new, and they fill at
+    /// least half of the buffer's memory.
     pub(super) fn uncopied(&self, state: &mut State, range: &Range<u64>) -> Option<Uncopied<'_>> {
         let WriteBehind { outbox, layout, .. } = state.write_behind()?;
         let indexes = range.start.div_ceil(CHUNK)..range.end / CHUNK;
@@ -44,7 +46,7 @@ impl Uncopied<'_> {
         self.indexes.clone().count() * CHUNK_BYTES as usize
     }
 
-    /// The credit that it takes beyond a chunk's worth for each chunk.
+    /// The credit that the buffer needs beyond a chunk's worth for each chunk.
     pub fn surplus_bytes(&self) -> usize {
         self.zero_copy.memory_bytes.saturating_sub(self.bytes())
     }

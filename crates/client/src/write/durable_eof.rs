@@ -1,8 +1,8 @@
-//! Keeps whole a write that crosses the end of the file as meta knows it.
+//! Keeps a write atomic when it crosses the *durable EOF*: the end of the file as meta knows it.
 //!
-//! If an owner is lost, meta cuts the last chunk back to the size that was last made durable. Had such a write been sent to
-//! that chunk, its first part would stay and the rest would go. So the chunk is first copied to one that nobody sees,
-//! and the next commit publishes the copy and the size together.
+//! If an owner is lost, meta truncates the last chunk to the durable EOF. Had such a write been sent to that chunk, its
+//! first part would stay and the rest would be lost. So the owner first copies the chunk to a new chunk that no other
+//! host sees, and the next commit publishes the copy and the size together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, piece_of};
 
 impl State {
-    /// For when meta has the owner's present size, or is about to be told it.
-    pub fn note_durable_eof(&mut self) {
+    /// Call when meta has the owner's present size, or is about to be told it.
+    pub fn record_durable_eof(&mut self) {
         let size = self.attributes.size;
         let is_inside_chunk = !size.is_multiple_of(CHUNK) && self.layout.place(size / CHUNK).is_some();
         if let Some(owner) = self.owner.as_mut().filter(|_| is_inside_chunk) {
@@ -25,7 +25,7 @@ impl State {
         }
     }
 
-    /// The index of a chunk in which the loss of this host could cut a write to `range` in two.
+    /// The index of a chunk in which the loss of this host could leave only a part of a write to `range`.
     pub(super) fn crossed_chunk(&self, range: &Range<u64>) -> Option<u64> {
         let mut durable_eofs = self.owner.iter().flat_map(|owner| &owner.durable_eofs);
         durable_eofs
@@ -35,9 +35,9 @@ impl State {
 }
 
 impl Core {
-    /// Takes at most a chunk's worth from `credit`. Returns whether `range` may be buffered now, before the lock is let go.
-    /// Otherwise the write must look at its lease again.
-    pub(super) fn prepare_to_cross(
+    /// Copies the chunk that holds the durable EOF, taking at most a chunk's worth from `credit`. Returns whether
+    /// `range` may be buffered now, before the inode is unlocked. Otherwise the write must check its lease again.
+    pub(super) fn prepare_to_cross_eof(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -63,7 +63,8 @@ impl Core {
         Ok(is_ready && inode.session.is_valid())
     }
 
-    /// False if this ownership made the chunk, so that a copy would have its name. The next ownership's will not.
+    /// Returns false if the chunk was created in this epoch, because a copy would have the same identifier. The caller
+    /// then steps down, to get a new epoch. Also returns false if the lease has ended.
     fn copy_chunk(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -82,7 +83,7 @@ impl Core {
         if state.lease_generation != lease_generation {
             return Ok(false);
         }
-        // The copy is no new chunk to the file.
+        // The copy replaces a chunk, so the file's allocated size must not grow.
         let allocated_bytes = state.attributes.allocated_bytes;
         state.layout.unbind(index..index + 1);
         state.owner.iter_mut().for_each(|owner| owner.durable_eofs.clear());

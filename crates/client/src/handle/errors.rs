@@ -1,20 +1,21 @@
-//! The record of what has gone wrong with one file on this host, and which calls report it.
+//! The errors that one file has had on this host, and which calls report them.
 //!
 //! There are two kinds of report:
 //!
 //! - A handle that is open when writes are dropped, or when a lease or a lock is lost, fails from then on.
 //! - Dropped writes also leave an *unreported error* on the inode, because the writer may have exited or may never
-//!   look. Every call that vouches for the file (sync, close, rename and link) fails with it, through any handle.
-//!   Only a sync clears it, by reporting it, or a truncation to zero, which makes it irrelevant. A close cannot
-//!   clear it: the kernel also closes descriptors at `exec` and at exit, where the result reaches nobody.
+//!   check. Every call whose success implies that the file is intact (sync, close, rename and link) fails with this
+//!   error, through any handle. Only two calls clear it: a sync, which reports it, and a truncation to zero, which
+//!   makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
+//!   result reaches nobody.
 
 use catena_wire::meta;
 
 use crate::{Error, Result};
 
-/// A handle keeps a copy from the time of its opening, and reports whatever has been added since.
+/// One inode's errors. A handle takes a snapshot when it is opened, and reports whatever has been added since.
 #[derive(Clone, Default)]
-pub(crate) struct Faults {
+pub(crate) struct FileErrors {
     /// Times that open handles were made to refuse writes, syncs and closes.
     failures: u64,
     /// Times that the file or a lock on it went to another host, after which open handles refuse reads too.
@@ -25,7 +26,7 @@ pub(crate) struct Faults {
     unreported: Option<Error>,
 }
 
-impl Faults {
+impl FileErrors {
     /// Makes the open handles fail with `error`.
     pub fn fail(&mut self, error: Error) {
         self.failures += 1;
@@ -38,8 +39,8 @@ impl Faults {
         self.fail(meta::Error::Revoked.into());
     }
 
-    /// Notes that the latest failure cost writes that had already returned.
-    pub fn note_dropped_writes(&mut self) {
+    /// Records that the latest failure dropped writes that had already returned.
+    pub fn record_dropped_writes(&mut self) {
         self.unreported.clone_from(&self.latest);
     }
 
@@ -71,7 +72,7 @@ impl Faults {
     }
 
     /// A sync is about to return the unreported error, if there is one, to its caller.
-    pub fn note_reported(&mut self) {
+    pub fn record_reported(&mut self) {
         if let Some(error) = self.unreported.take() {
             self.reports += 1;
             self.latest = Some(error);
@@ -79,7 +80,7 @@ impl Faults {
     }
 
     /// The file has been truncated to zero by a call that began at `earlier`. Writes dropped since then still count.
-    pub fn note_emptied(&mut self, earlier: &Self) {
+    pub fn record_emptied(&mut self, earlier: &Self) {
         if !self.has_failed_since(earlier) {
             self.unreported = None;
         }
