@@ -15,7 +15,6 @@ use crate::data_cache::DataCache;
 use crate::handle::table::HandleTable;
 use crate::inode::Inode;
 use crate::inode_cache::InodeCache;
-use crate::maintenance::{RECALL_THREADS, TASK_THREADS};
 use crate::session::{KeepAlive, Session, SessionTable, connect};
 use crate::write::WriteResources;
 use crate::{Error, ROOT, Result};
@@ -23,6 +22,8 @@ use crate::{Error, ROOT, Result};
 const WRITE_BEHIND_MIB: usize = 192;
 const READ_AHEAD_MIB: usize = 128;
 const WAIT_SECONDS: u32 = 30;
+pub(crate) const TASK_THREADS: usize = 32;
+pub(crate) const RECALL_THREADS: usize = 256;
 /// A client's settings. A mount takes them from its command line.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "client")]

@@ -6,11 +6,9 @@ use std::time::Duration;
 use catena_types::Moment;
 use catena_wire::meta::{self, AfterCommit, Release, VolumeId};
 
-use crate::client::Core;
+use crate::client::{Core, RECALL_THREADS, TASK_THREADS};
 use crate::inode::{Inode, State};
 
-pub(crate) const TASK_THREADS: usize = 32;
-pub(crate) const RECALL_THREADS: usize = 256;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Writes that nobody syncs are made durable after this long.
 const MAX_UNSYNCED_AGE: Duration = Duration::from_secs(5);
@@ -41,6 +39,13 @@ impl Core {
             }
             self.data.expire_unread(now);
             self.give_back(self.inodes.evict());
+        }
+    }
+
+    /// Acts once on each session lease that has run out by this host's clock.
+    fn drop_pages_of_expired_sessions(&self) {
+        for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
+            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages());
         }
     }
 

@@ -4,7 +4,8 @@
 //! the mode under which they were read ends**, for whatever reason. It is applied in two places:
 //!
 //! - [`State::end_mode`](crate::inode::State::end_mode), through which every mode ends.
-//! - [`Core::drop_pages_of_expired_sessions`], because a partitioned host is not told that its modes have ended.
+//! - `drop_pages_of_expired_sessions` in [`crate::maintenance`], because a partitioned host is not told
+//!   that its modes have ended.
 //!
 //! A shared mode lets other hosts write while it lasts, so its pages are also dropped every [`MAX_SHARED_LAG`].
 //!
@@ -16,7 +17,6 @@ use catena_types::{InodeId, Moment};
 use catena_wire::meta::LeaseMode;
 
 use crate::Client;
-use crate::client::Core;
 use crate::inode::State;
 
 const MAX_SHARED_LAG: Duration = Duration::from_secs(1);
@@ -48,15 +48,6 @@ impl State {
         if self.is_shared() && now >= self.shared.pages_dropped + MAX_SHARED_LAG {
             self.shared.pages_dropped = now;
             self.drop_pages();
-        }
-    }
-}
-
-impl Core {
-    /// Acts once on each session lease that has run out by this host's clock.
-    pub fn drop_pages_of_expired_sessions(&self) {
-        for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
-            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages());
         }
     }
 }

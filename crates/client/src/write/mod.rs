@@ -46,6 +46,7 @@ pub(crate) use streams::Streams;
 pub use zero_copy::ZeroCopyBuffer;
 
 use self::ranges::LeaseRequests;
+use self::resources::MAX_STEP_BYTES;
 use self::shared::Progress;
 use self::zero_copy::Uncopied;
 use crate::budget::Credit;
@@ -54,11 +55,6 @@ use crate::handle::table::OpenFile;
 use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, indexes};
 use crate::{Client, Error, Handle, Result, interrupt};
-
-/// A longer call is made as several, split at the boundaries of chunks.
-const MAX_STEP_BYTES: usize = 16 << 20;
-/// The smallest write budget: enough for the longest step, and for a chunk that an earlier step left unfinished.
-const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 
 #[derive(Clone, Copy)]
 enum Position<'caller> {

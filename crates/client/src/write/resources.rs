@@ -7,7 +7,6 @@ use catena_types::{Epoch, Moment, Place, Stripe};
 use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
-use super::MIN_BUDGET_BYTES;
 use super::behind::Sends;
 use super::dirty::Frozen;
 use super::hedging::Hedging;
@@ -15,6 +14,10 @@ use super::stalls::Stalls;
 use crate::budget::Budget;
 use crate::inode::Inode;
 
+/// A longer call is made as several, split at the boundaries of chunks.
+pub(super) const MAX_STEP_BYTES: usize = 16 << 20;
+/// The smallest write budget: enough for the longest step, and for a chunk that an earlier step left unfinished.
+pub(super) const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 /// A write first takes enough for every chunk that it touches, and returns what it does not use.
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 pub(super) const SENDERS: usize = 32;

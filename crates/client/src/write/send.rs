@@ -9,14 +9,13 @@ use bytes::Bytes;
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Moment, Patch, Payload, Place};
 use catena_wire::{Bulk, Processor};
 
-use super::MIN_BUDGET_BYTES;
 use super::behind::WriteBehind;
 use super::dirty::{Dirty, Frozen};
 use super::outbox::may_move;
 use super::placement::NewChunk;
 use super::race::Placed;
 use super::range_leases::RangeLeases;
-use super::resources::{SENDERS, Send};
+use super::resources::{MIN_BUDGET_BYTES, SENDERS, Send};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Inode, State};
