@@ -109,7 +109,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Races: **`stat` gave an old size** at the end of this host's `fallocate` | The mount counted the new size as the kernel's once it had answered `fallocate`, and so did not raise it. The kernel had not yet acted on the answer | After `fallocate` or a copy, the next `stat` raises the size by force | Races only, where it appeared once in about 2,000 rounds |
 | Review: **when two replicas had lost their last writes, the third was overwritten to match them, and nobody was told** | A chain forgot its witnesses once two holders agreed | [It records who was away, and checks each on its return](two-rolled-back-drives.md) | `writes_that_two_replicas_lost_come_back_with_the_third_and_raise_an_alert`, and the test after it |
 | Review: **one hung drive stopped its whole server** | Its readers waited on the server's connection threads until all 1,024 were taken | [Each drive has a share of the threads, and a queue that refuses readers when it stalls](drive-queues.md) | `a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_recovers` |
-| Review: **a leader that reached etcd but not its users stopped every host for the whole cut**, and a meta leader then expired healthy hosts | The election asked only whether the leader reaches etcd | [Users say which candidates they reach, and the leader hands over](cut-off-leaders.md) | The simulator's `StrandLeader`; `after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_living` |
+| Review: **a leader that reached etcd but not its users stopped every host for the whole cut**, and a meta leader then expired healthy hosts | The election asked only whether the leader reaches etcd | [Users say which candidates they reach, and the leader hands over](cut-off-leaders.md) | The simulator's `StrandLeader`; `after_a_leader_was_partitioned_the_first_client_back_takes_nothing_from_the_living` |
 | Filling a fresh drive's file system: it failed until its server was restarted | The log and the index were sparse files | [Their space is allocated in advance](drive-lifecycle.md) | `fresh_drives_on_full_file_systems_serve_reads_delete_restart_and_recover` |
 | Removing a drive's directory: the server did not start, and without that drive in its list the next one counted as its replacement | A drive's number was its place in the list | The number is on the drive, and the server starts without the drive | `a_drive_that_dies_in_use_or_is_missing_at_the_start_returns_without_a_restart` |
 | Review: a hidden `RWF_APPEND` replaced the leading zeros of a record that another host had appended | An ambiguous write took all zeros for unwritten space | [Only a gap counts as unwritten](ambiguous-writes.md#what-we-missed-at-first) | `zeros_that_another_host_wrote_are_not_replaced` |

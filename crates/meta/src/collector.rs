@@ -1,9 +1,9 @@
 //! Deletes chunks in the background.
 //!
 //! Most garbage is *listed*: the commit that unbinds a chunk records it, and it is deleted within moments.
-//! The rest is *litter* that no commit ever named: the work of a writer that died, a hedge's loser that
-//! landed late, a deleted file's fences. A sweep finds that by reading the chains' indexes, at once for a
-//! file whose writer was lost, and slowly for the whole volume.
+//! The rest are *unreferenced* chunks that no commit ever recorded: the work of a writer that died, a hedged
+//! write that landed late, a deleted file's fences. A sweep finds those by reading the chains' indexes: at
+//! once for a file whose writer was lost, and slowly for the whole volume.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -23,7 +23,7 @@ const THREADS: usize = 32;
 const PAGE_CHUNKS: usize = 2048;
 const IDLE_PAUSE: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// Soon, because a leader that dies takes its knowledge of litter with it.
+/// The first sweep comes soon, because the last leader's list of files to sweep was lost with it.
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(20);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// Holds a whole sweep to 100,000 chunks a second.
@@ -46,7 +46,8 @@ struct Collector {
 }
 
 impl Collector {
-    /// Goes round and round, so that a chain that is down holds up no other.
+    /// Cycles through the listed garbage, skipping failures, so that a chain that is down does not hold up
+    /// the others.
     fn delete_listed(&self) {
         let mut cursor = GarbageCursor::default();
         while !self.term.has_ended() {
@@ -83,7 +84,8 @@ impl Collector {
         }
     }
 
-    /// What a failure leaves behind, a later sweep of the volume finds.
+    /// Deletes the unreferenced chunks of `inodes` on one chain. After a failure, the next sweep of the
+    /// volume finds the rest.
     fn sweep(&self, chain: ChainId, inodes: RangeInclusive<InodeId>) {
         // No chunk has generation zero.
         let mut after = Some(ChunkId { inode: *inodes.start(), generation: 0, index: 0 });

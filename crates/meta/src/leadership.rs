@@ -1,4 +1,4 @@
-//! A meta process's life: follow the log, win an election, lead until deposed, and start again.
+//! A meta server's main loop: follow the log, win an election, lead until deposed, and start again.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,13 +23,14 @@ use crate::volume::Settings;
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a standby keeps a session's request, in case it is about to lead. Thousands of clients that were
-/// turned away at once would ask again so often as to delay its election.
+/// How long a standby holds a poll, in case it is about to lead. If thousands of clients were refused at
+/// once, their retries would delay its election.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-const ANNOUNCE_ATTEMPT: Duration = Duration::from_millis(300);
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// One meta server: it stands by or leads, and passes requests to the current [`Term`].
 pub struct Leadership {
     address: SocketAddr,
     role: Role,
@@ -52,7 +53,7 @@ impl Leadership {
         self.metrics.measure(self.settings.volume, led, encoder);
     }
 
-    pub async fn hold_one_term(&self) -> anyhow::Result<()> {
+    pub async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let (tree, log) = reader.into_writer(SLACK_BYTES);
@@ -76,7 +77,7 @@ impl Leadership {
     }
 
     /// Loads the volume before it campaigns, so that a standby that is ready wins over one that is not.
-    /// Nothing, if it was deposed as soon as it was elected.
+    /// Returns `None` if it was deposed as soon as it was elected.
     async fn stand_by(
         &self,
         lineage_guard: &LineageGuard<'_>,
@@ -84,7 +85,8 @@ impl Leadership {
         let (mut reader, began) = (Reader::default(), Instant::now());
         let lineage_id = lineage_guard.check(&mut reader).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
-        // A volume of this number may have been lost along with the manager's knowledge of it.
+        // A new volume starts in the current era, because an earlier volume with this number may have been
+        // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
         let follow = async {
             loop {
@@ -107,18 +109,18 @@ impl Leadership {
         let lineage_id = if lineage_id.is_some() {
             lineage_id
         } else {
-            lineage_guard.found(&leader, reader.revision()).await?
+            lineage_guard.establish(&leader, reader.revision()).await?
         };
         reader.begin_in(era);
         Ok(lineage_id.map(|lineage_id| (leader, reader, lineage_id)))
     }
 
-    /// Tells the volume how full its store is, and the log when a limit is near.
+    /// Tells the volume how full its store is, and logs a warning when a limit is near.
     async fn watch_usage(&self, term: &Arc<Term>) {
         let mut warning_due = Instant::now();
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
-                term.with_volume(|volume| volume.note_store_bytes(bytes));
+                term.with_volume(|volume| volume.record_store_bytes(bytes));
             }
             if Instant::now() >= warning_due {
                 for warning in
@@ -155,8 +157,8 @@ impl Leadership {
             let calls_per_second = call_rate.sample(&self.metrics);
             let server = MetaServer { volume, address: self.address, term, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
-            let deadline = Instant::now() + 4 * ANNOUNCE_ATTEMPT;
-            if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_ATTEMPT, deadline).await {
+            let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
+            if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await {
                 tracing::debug!(%error, "cannot announce this server to a manager");
             }
             let _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
@@ -174,9 +176,9 @@ impl Handler<Meta> for Leadership {
             request,
             Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore | Request::Layout(_)
         );
-        let is_for_the_page = matches!(request, Request::Paths { .. });
+        let is_for_status_page = matches!(request, Request::Paths { .. });
         if is_for_admins && peer.role != catena_wire::Role::Admin
-            || is_for_the_page && peer.role == catena_wire::Role::Client
+            || is_for_status_page && peer.role == catena_wire::Role::Client
         {
             return Err(Error::NeedsAdmin);
         }

@@ -4,9 +4,10 @@
 //!
 //! - `tree` is the durable state, and `log` its form in the store.
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
-//! - `leadership` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
+//! - `leadership` follows the log as a standby and runs for election; `term` drives a volume with the store,
+//!   the clock and the network.
 //! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
-//! - `check` compares a running cluster with itself, for `catena fsck`.
+//! - `check` verifies a running cluster's metadata and chunks, for `catena fsck`.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
@@ -38,14 +39,15 @@ use crate::leadership::Leadership;
 pub use crate::log::FORMAT;
 pub use crate::volume::Settings;
 
-/// A volume without the process around it, for the simulator and the fuzzer.
+/// A volume's state machine and log, without any I/O, for the simulator and the fuzzer.
 pub mod decisions {
     pub use crate::log::Reader;
     pub use crate::tree::Change;
     pub use crate::volume::{GarbageCursor, Job, JobError, Output, Ticket, Time, Volume, Work};
 }
 
-/// Run two or more for each volume, on the same etcd cluster: one leads, and the others stand by.
+/// A meta server. Run two or more for each volume, on the same etcd cluster: one leads, and the others stand
+/// by.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// The cluster's server credentials
@@ -77,7 +79,8 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = Settings::default().max_inodes)]
     pub max_files: u64,
 
-    /// etcd's --quota-backend-bytes, in MiB. Names and attributes may fill a fifth of it, so that it is never reached
+    /// etcd's --quota-backend-bytes, in MiB. Names and attributes are limited to a fifth of it, so that etcd
+    /// never fills up
     #[arg(long, value_name = "MIB", default_value_t = (Settings::default().store_bytes >> 20) as u32)]
     pub store_mib: u32,
 
@@ -113,7 +116,7 @@ async fn serve(listener: Listener, leadership: Arc<Leadership>) -> anyhow::Resul
     let announcer = tokio::spawn(leadership.clone().announce());
     let _stop = OnDrop(|| announcer.abort());
     loop {
-        leadership.hold_one_term().await?;
+        leadership.lead_one_term().await?;
     }
 }
 

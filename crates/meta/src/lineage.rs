@@ -1,10 +1,12 @@
-//! Makes sure that a store is the volume's own, and up to date, before anything is served or collected from it.
+//! Makes sure that a store is the volume's own, and up to date, before anything is served or collected from
+//! it.
 //!
 //! A leader on an empty, wrong or old store would hand out inode numbers that are in use, and its sweep would
 //! delete every chunk that its store does not name. So the manager keeps each volume's [`Lineage`].
 //!
 //! Invariants:
-//! - The founding is in the store before the manager hears of it, and with the manager before the log begins.
+//! - The lineage ID is in the store before the manager records it, and the manager records it before the log
+//!   begins.
 //! - The manager hears only of revisions that are durable, so the true store is never behind it.
 
 use std::time::{Duration, Instant};
@@ -22,11 +24,12 @@ use crate::log::Reader;
 const LINEAGE_ID_KEY: &[u8] = b"founding";
 const UNKNOWN_ANSWER: &str =
     "the manager gave an answer that this server does not know; run the same version on both";
-const ATTEMPT: Duration = Duration::from_secs(1);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A copy of the store that is no older than this may pass for the real one.
-const NOTE_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy of the store that is no older than this may not be detected as an old copy.
+const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Compares a volume's store with the lineage that the manager has recorded for it.
 pub struct LineageGuard<'a> {
     pub volume: VolumeId,
     pub role: &'a Role,
@@ -34,14 +37,16 @@ pub struct LineageGuard<'a> {
 }
 
 impl LineageGuard<'_> {
-    /// Brings the reader up to date, and returns the founding if the manager has it. It waits for a manager.
+    /// Brings the reader up to date, and returns the lineage ID if the manager has it. It waits for a
+    /// manager.
     ///
-    /// A leader may be at work meanwhile, so each side is read after the one that it must not be behind.
+    /// A leader may be advancing both the store and the manager's record meanwhile. So whichever of the two
+    /// must not be behind is read second.
     pub async fn check(&self, reader: &mut Reader) -> anyhow::Result<Option<u64>> {
         let volume = self.volume.0;
         reader.catch_up(self.role).await?;
         let Some(known) = self.known().await? else {
-            // A manager that was restored does not know the volumes that were founded after its backup.
+            // A manager that was restored does not know the volumes that were created after its backup.
             ensure!(
                 reader.revision() == 0 || Era::of_revision(reader.revision()) < self.era().await?,
                 "the manager does not know volume {volume}, though this store holds it. One of the two was \
@@ -65,13 +70,14 @@ impl LineageGuard<'_> {
         Ok(known)
     }
 
-    /// The cluster's.
+    /// The cluster's current era.
     pub async fn era(&self) -> anyhow::Result<Era> {
         let Response::Era(era) = self.ask(&Request::Era).await? else { bail!(UNKNOWN_ANSWER) };
         Ok(era)
     }
 
-    /// For a new leader that has read to the end. The store may have been replaced while it stood by.
+    /// Checks that the store was not replaced while this server stood by. Call it after the election, with
+    /// the log read to its end.
     pub async fn check_again(&self, reader: &Reader) -> anyhow::Result<()> {
         if reader.is_still_stored(self.role).await {
             Ok(())
@@ -80,24 +86,25 @@ impl LineageGuard<'_> {
         }
     }
 
-    /// For the leader of a volume that the manager may not know yet. Nothing, if it was deposed.
-    pub async fn found(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
+    /// Gives the volume a lineage ID if it has none, and records the ID with the manager. Returns `None` if
+    /// the leader was deposed.
+    pub async fn establish(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
         let lineage_id = self.lineage_id().await?.unwrap_or_else(rand::random);
         let Ok(()) = write_lineage_id(leader, lineage_id).await else { return Ok(None) };
-        self.note(Lineage { lineage_id, revision }).await.map(|()| Some(lineage_id))
+        self.record(Lineage { lineage_id, revision }).await.map(|()| Some(lineage_id))
     }
 
-    /// Keeps the manager up to date. It returns only if the manager disowns the store.
+    /// Keeps the manager up to date. It returns only if the manager rejects the store.
     pub async fn follow(&self, lineage_id: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
         loop {
-            if let Err(error) = self.note(Lineage { lineage_id, revision: durable_revision() }).await {
+            if let Err(error) = self.record(Lineage { lineage_id, revision: durable_revision() }).await {
                 return error;
             }
-            sleep(NOTE_INTERVAL).await;
+            sleep(RECORD_INTERVAL).await;
         }
     }
 
-    pub async fn note(&self, lineage: Lineage) -> anyhow::Result<()> {
+    pub async fn record(&self, lineage: Lineage) -> anyhow::Result<()> {
         match self.ask(&Request::RecordVolume(self.volume.0.into(), lineage)).await? {
             Response::Refused(reason) => bail!("the manager refuses this server: {reason}"),
             _ => Ok(()),
@@ -111,7 +118,7 @@ impl LineageGuard<'_> {
 
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
         loop {
-            match self.manager.call(request, ATTEMPT, Instant::now() + 10 * ATTEMPT).await {
+            match self.manager.call(request, ATTEMPT_TIMEOUT, Instant::now() + 10 * ATTEMPT_TIMEOUT).await {
                 Ok(Response::NotYet) => {}
                 Ok(response) => return Ok(response),
                 Err(error) if error.is_permanent() => return Err(error.into()),

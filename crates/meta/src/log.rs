@@ -1,8 +1,9 @@
-//! A volume in the store: a log of [`Change`]s that cleans itself.
+//! How a volume is stored: as a log of [`Change`]s, which the leader compacts.
 //!
-//! Each group commit adds a few numbered segments, however many operations it holds. Standbys replay them
-//! as they appear, so taking over costs the same for ten files as for ten million. When the log is half as
-//! large again as the tree, the leader restates the tree a page to a commit, and then deletes all that came before.
+//! Each group commit adds a few numbered segments, however many operations it holds. Standbys replay them as
+//! they appear, so taking over costs the same for ten files as for ten million. When the log is half as large
+//! again as the tree, the leader *rewrites* the tree into the log, a page with each commit, and then deletes
+//! the segments from before the rewrite.
 //!
 //! Invariants:
 //! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
@@ -68,11 +69,11 @@ struct Extent {
     /// No segment below this is left.
     first: u64,
     next: u64,
-    /// Ever, counting what each key costs.
+    /// All bytes ever written, including the overhead of each key.
     written_bytes: u64,
 }
 
-/// How far the cleaning has come. A group's closing segment carries it.
+/// How far compaction has come. A group's closing segment carries it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Compaction {
     pass: Option<Pass>,
@@ -96,11 +97,12 @@ struct Header {
 }
 
 impl Header {
-    /// A leader could count on from here.
+    /// Whether the counters are consistent, and small enough that a leader can go on from them without
+    /// overflow.
     fn is_possible(&self) -> bool {
         let compaction = self.closes.iter();
         let counted = compaction
-            .flat_map(|it| [it.uncounted_bytes, it.pass.as_ref().map_or(0, |pass| pass.restated_bytes)]);
+            .flat_map(|it| [it.uncounted_bytes, it.pass.as_ref().map_or(0, |pass| pass.rewritten_bytes)]);
         let Extent { first, next, written_bytes } = self.extent;
         first < next && counted.chain([next, written_bytes]).all(|count| count < 1 << 62)
     }
@@ -136,7 +138,7 @@ pub async fn read_page(role: &Role, mut from: u64) -> Page {
     }
 }
 
-/// Rebuilds a tree from segments.
+/// Rebuilds a volume's tree from its log, one segment at a time.
 #[derive(Debug, Default)]
 pub struct Reader {
     tree: Tree,
@@ -177,7 +179,7 @@ impl Reader {
         key(self.extent.next)..key(u64::MAX)
     }
 
-    /// Takes the lowest unread segment.
+    /// Replays the next segment. A group's changes take effect with its closing segment.
     pub fn read(&mut self, segment: &[u8]) -> anyhow::Result<()> {
         let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
         ensure!(
@@ -211,17 +213,20 @@ impl Reader {
         &self.tree
     }
 
-    /// Does nothing to a volume that has begun.
+    /// Makes an empty volume start in `era`. It does nothing to a volume that has a log.
     pub fn begin_in(&mut self, era: Era) {
         if self.revision() == 0 {
             (self.extent, self.tree.next_number) = (Extent::start_of(era), era.first_number());
         }
     }
 
+    /// The tree as of the last complete group.
     pub fn into_tree(self) -> Tree {
         self.tree
     }
 
+    /// For a new leader. The log is compacted once it is `slack_bytes` larger than one and a half times the
+    /// tree.
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
         (self.tree, Writer { extent: self.extent, compaction: self.compaction, slack_bytes })
     }
@@ -239,14 +244,14 @@ pub struct Writer {
 struct Pass {
     rewrite: Rewrite,
     began: Extent,
-    restated_bytes: u64,
+    rewritten_bytes: u64,
 }
 
 impl Writer {
-    /// For an empty store. It has chores until it has stated the whole tree.
-    pub fn restating(era: Era) -> Self {
+    /// A writer for an empty store. [`Self::needs_compaction`] is true until it has written the whole tree.
+    pub fn for_empty_store(era: Era) -> Self {
         let extent = Extent::start_of(era);
-        let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, restated_bytes: 0 });
+        let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, rewritten_bytes: 0 });
         Self { extent, compaction: Compaction { pass, ..Compaction::default() }, slack_bytes: SLACK_BYTES }
     }
 
@@ -260,9 +265,9 @@ impl Writer {
     }
 
     /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
-    pub fn owed_bytes(&self, tree: &Tree) -> u64 {
-        let restated_bytes = self.compaction.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
-        (tree.totals.record_bytes + self.compaction.uncounted_bytes).saturating_sub(restated_bytes)
+    pub fn rewrite_bytes_left(&self, tree: &Tree) -> u64 {
+        let rewritten_bytes = self.compaction.pass.as_ref().map_or(0, |pass| pass.rewritten_bytes);
+        (tree.totals.record_bytes + self.compaction.uncounted_bytes).saturating_sub(rewritten_bytes)
     }
 
     /// Whether a commit would be useful even with no changes.
@@ -270,7 +275,8 @@ impl Writer {
         self.compaction.pass.is_some() || self.extent.first < self.compaction.needed_from.next
     }
 
-    /// `tree` has had `group` applied, and nothing later.
+    /// Encodes a group, with the next step of compaction. `tree` must have had `group` applied, and nothing
+    /// later.
     pub fn write(&mut self, mut group: Group, tree: &Tree) -> Vec<Batch> {
         let mut batch = Batch::default();
         // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
@@ -306,11 +312,12 @@ impl Writer {
         let live_bytes = tree.totals.record_bytes + self.compaction.uncounted_bytes;
         if self.compaction.pass.is_none() && self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes {
             self.compaction.pass =
-                Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
+                Some(Pass { rewrite: Rewrite::default(), began: self.extent, rewritten_bytes: 0 });
         }
         let Some(pass) = &mut self.compaction.pass else { return };
         let before = group.bytes();
-        // Twice as much as the group itself, so that under any load the log stays within three times the tree.
+        // Twice as much as the group itself, so that under any load the log stays within three times the
+        // tree.
         let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(2 * before);
         let mut over = false;
         while !over && group.bytes() - before < page_bytes {
@@ -318,9 +325,9 @@ impl Writer {
             changes.iter().for_each(|change| group.push(change));
             over = changes.is_empty();
         }
-        pass.restated_bytes += (group.bytes() - before) as u64;
+        pass.rewritten_bytes += (group.bytes() - before) as u64;
         if over {
-            let uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
+            let uncounted_bytes = pass.rewritten_bytes.saturating_sub(tree.totals.record_bytes);
             self.compaction = Compaction { pass: None, needed_from: pass.began, uncounted_bytes };
         }
     }

@@ -12,7 +12,7 @@ use crate::volume::Load;
 const KINDS: [&str; 4] = ["lookup", "change", "commit", "append"];
 const REASONS: [&str; 5] = ["busy", "quota", "full", "damaged", "revoked"];
 
-/// They outlive terms.
+/// Histograms and counters for the life of the process, across terms.
 #[derive(Default)]
 pub struct Metrics {
     pub commits: Arc<Histogram>,
@@ -71,7 +71,7 @@ impl Metrics {
         Some(self.calls[kind].time())
     }
 
-    /// A name that is missing, or the like, is an answer and no trouble.
+    /// Counts the refusals that indicate trouble. Ordinary errors, such as a missing name, are not counted.
     pub fn answered(&self, response: &Response) {
         let reason = match response {
             Err(Error::Busy) => 0,
@@ -87,13 +87,13 @@ impl Metrics {
     #[rustfmt::skip]
     pub fn measure(&self, VolumeId(volume): VolumeId, led: Option<(Usage, Load)>, encoder: &mut Encoder) {
         let labels: Labels = &[("volume", &volume)];
-        encoder.gauge("catena_meta_leads", labels, led.is_some(), "It leads its volume, and does not stand by.");
-        encoder.histogram("catena_meta_commit_seconds", labels, &self.commits, "Groups of changes, until the store has them.");
+        encoder.gauge("catena_meta_leads", labels, led.is_some(), "1 if this server leads its volume, 0 if it is a standby.");
+        encoder.histogram("catena_meta_commit_seconds", labels, &self.commits, "Time to commit a group of changes to the store.");
         for (kind, calls) in KINDS.iter().zip(&self.calls) {
-            encoder.histogram("catena_meta_call_seconds", &[labels[0], ("kind", kind)], calls, "Clients' calls, recalls included.");
+            encoder.histogram("catena_meta_call_seconds", &[labels[0], ("kind", kind)], calls, "Time to answer a client's call, including waits for recalls.");
         }
         for (reason, count) in REASONS.iter().zip(&self.refusals) {
-            encoder.counter("catena_meta_refusals_total", &[labels[0], ("reason", reason)], count.load(Relaxed), "Calls refused.");
+            encoder.counter("catena_meta_refusals_total", &[labels[0], ("reason", reason)], count.load(Relaxed), "Calls refused, by reason.");
         }
         if let Some((usage, load)) = led {
             measure_volume(usage, load, labels, encoder);
@@ -104,26 +104,26 @@ impl Metrics {
 #[rustfmt::skip]
 fn measure_volume(usage: Usage, load: Load, labels: Labels, encoder: &mut Encoder) {
     for (name, figure, help) in [
-        ("catena_volume_bytes", usage.bytes, "In its files, as du counts them."),
+        ("catena_volume_bytes", usage.bytes, "Bytes in the volume's files, as du counts them."),
         ("catena_volume_files", usage.files, "Inodes of every kind."),
         ("catena_volume_garbage_chunks", usage.garbage_chunks, "Chunks that wait to be deleted."),
-        ("catena_volume_sessions", usage.sessions, "Its clients."),
-        ("catena_volume_expired_sessions", load.expired_sessions, "Clients that are silent past their leases."),
+        ("catena_volume_sessions", usage.sessions, "Client sessions, including expired ones."),
+        ("catena_volume_expired_sessions", load.expired_sessions, "Sessions whose clients have been silent past their leases."),
         ("catena_volume_leases", usage.holds, "Inodes that clients have cached or open, once for each client."),
-        ("catena_volume_write_leases", load.write_leases, "Those of them that may be written."),
-        ("catena_volume_waiting_calls", load.waiting_calls, "Calls that wait for a lease, a lock or room."),
+        ("catena_volume_write_leases", load.write_leases, "Write leases on files, once for each client."),
+        ("catena_volume_waiting_calls", load.waiting_calls, "Calls that wait for a lease, a lock or free space."),
     ] {
         encoder.gauge(name, labels, figure, help);
     }
-    for (limit, used, most) in [
+    for (limit, used, max) in [
         ("byte_quota", usage.bytes, usage.quota.bytes),
         ("file_quota", usage.files, usage.quota.files),
         ("max_files", usage.files, Some(usage.max_files)),
         ("records", usage.record_bytes, Some(usage.max_record_bytes)),
         ("store", usage.store_bytes, Some(usage.max_store_bytes)),
     ] {
-        let (Some(most), labels): (_, Labels) = (most, &[labels[0], ("limit", &limit)]) else { continue };
-        encoder.gauge("catena_volume_limit", labels, most, "A quota or a capacity, in bytes or files.");
-        encoder.gauge("catena_volume_limit_used", labels, used, "How much of that limit is taken.");
+        let (Some(max), labels): (_, Labels) = (max, &[labels[0], ("limit", &limit)]) else { continue };
+        encoder.gauge("catena_volume_limit", labels, max, "A quota or a capacity, in bytes or files.");
+        encoder.gauge("catena_volume_limit_used", labels, used, "How much of the same catena_volume_limit is used.");
     }
 }

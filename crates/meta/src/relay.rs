@@ -1,4 +1,5 @@
-//! Writes and reads chunks for hosts that reach meta but not the storage servers. Nothing here touches the volume.
+//! Writes and reads chunks for hosts that reach meta but not the storage servers. Nothing here touches the
+//! volume.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,19 +15,20 @@ use tokio::sync::Semaphore;
 
 use crate::term::Term;
 
-/// Each holds a thread, and a chunk's worth of the memory for large requests. This many take under half of that memory.
+/// Each relayed request holds a thread, and a chunk's worth of the memory for large requests. This many take
+/// under half of that memory.
 const MAX_RELAYS: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The relay of one volume.
 pub struct Relay {
     volume: VolumeId,
-    slots: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
 impl Relay {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, slots: Semaphore::new(MAX_RELAYS).into() }
+        Self { volume, permits: Semaphore::new(MAX_RELAYS).into() }
     }
 
     /// Makes one attempt at a write, or at a ping if there is none.
@@ -80,9 +82,9 @@ impl Relay {
     }
 
     async fn run(&self, work: impl FnOnce() -> Response + Send + 'static) -> Response {
-        let slot = self.slots.clone().try_acquire_owned().map_err(|_| Error::Busy)?;
+        let permit = self.permits.clone().try_acquire_owned().map_err(|_| Error::Busy)?;
         let holding_permit = move || {
-            let _slot = slot;
+            let _permit = permit;
             work()
         };
         runtime().spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))

@@ -1,8 +1,9 @@
 //! One term as leader: drives a [`Volume`] with the clock, the store and the worker.
 //!
-//! The volume is under one lock, which is never held across I/O. Requests do not wait for it: they are left in an
-//! inbox, which one task at a time empties, so however long that takes the other threads keep connections alive.
-//! One thread commits, so each group holds whatever arrived while the one before it was on its way.
+//! The volume is under one lock, which is never held across I/O. Requests do not wait for the lock. They are
+//! queued in an inbox that one task at a time serves, so the runtime's other threads stay free to keep
+//! connections alive. One thread commits, so each group holds whatever arrived while the one before it was on
+//! its way.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -29,6 +30,7 @@ use crate::worker;
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
 const REQUESTS_PER_BATCH: usize = 32;
 
+/// A volume and its leader lease, shared by the tasks and threads of one term.
 pub struct Term {
     leader: Leader,
     pub chunks: ChunkClient,
@@ -54,13 +56,13 @@ impl State {
     }
 }
 
-/// With no request, a barrier.
-type Question = Option<(Scope, Request)>;
+/// A request with its sender's scope, or `None` for a barrier.
+type Input = Option<(Scope, Request)>;
 
 /// Bounded by the calls that each connection may have in flight.
 #[derive(Default)]
 struct Inbox {
-    questions: VecDeque<(Question, oneshot::Sender<Response>)>,
+    inputs: VecDeque<(Input, oneshot::Sender<Response>)>,
     is_being_served: bool,
 }
 
@@ -115,7 +117,7 @@ impl Term {
         }
     }
 
-    /// Sends everyone who waits to look for the next leader.
+    /// Fails every waiting request with `NotLeader`, so that its client looks for the next leader.
     pub fn end(&self) {
         let mut state = self.state.lock();
         self.ended.store(true, Ordering::Relaxed);
@@ -131,13 +133,12 @@ impl Term {
         self.ask(Some((scope, request))).await
     }
 
-    /// Waits until all that the volume has decided so far is durable, and known not to have been overtaken
-    /// by another leader.
+    /// Waits until every change so far is durable, and this server has proved that it still leads.
     pub async fn barrier(self: &Arc<Self>) -> Response {
         self.ask(None).await
     }
 
-    /// Whether a [`Self::barrier`] has passed. For plain threads.
+    /// Blocks on a [`Self::barrier`], and returns whether it succeeded. For threads outside the runtime.
     pub fn confirm(self: &Arc<Self>) -> bool {
         runtime().block_on(self.barrier()).is_ok()
     }
@@ -146,11 +147,11 @@ impl Term {
         self.with_state(|state| action(&mut state.volume))
     }
 
-    async fn ask(self: &Arc<Self>, question: Question) -> Response {
+    async fn ask(self: &Arc<Self>, input: Input) -> Response {
         let (sender, answer) = oneshot::channel();
         let is_being_served = {
             let mut inbox = self.inbox.lock();
-            inbox.questions.push_back((question, sender));
+            inbox.inputs.push_back((input, sender));
             std::mem::replace(&mut inbox.is_being_served, true)
         };
         if !is_being_served {
@@ -162,23 +163,23 @@ impl Term {
         if leads { response } else { Err(Error::NotLeader) }
     }
 
-    /// Takes one turn, and leaves the rest to a new task.
+    /// Serves one batch of requests, and leaves the rest to a new task.
     fn serve_inbox(self: &Arc<Self>) {
         let mut inbox = self.inbox.lock();
-        let count = inbox.questions.len().min(REQUESTS_PER_BATCH);
-        let questions = Vec::from_iter(inbox.questions.drain(..count));
+        let count = inbox.inputs.len().min(REQUESTS_PER_BATCH);
+        let inputs = Vec::from_iter(inbox.inputs.drain(..count));
         drop(inbox);
         self.with_state(|state| {
-            for (question, sender) in questions.into_iter().filter(|_| !self.has_ended()) {
+            for (input, sender) in inputs.into_iter().filter(|_| !self.has_ended()) {
                 let ticket = state.ticket_for(sender);
-                match question {
+                match input {
                     Some((scope, request)) => state.volume.request_within(&scope, ticket, request, now()),
                     None => state.volume.barrier(ticket),
                 }
             }
         });
         let mut inbox = self.inbox.lock();
-        inbox.is_being_served = !inbox.questions.is_empty();
+        inbox.is_being_served = !inbox.inputs.is_empty();
         if inbox.is_being_served {
             let term = self.clone();
             runtime().spawn(async move { term.serve_inbox() });
@@ -233,14 +234,15 @@ impl Term {
         Ok(())
     }
 
-    /// Nothing, once the term has ended.
+    /// Waits for changes to commit, and seals them. Returns `None` once the term has ended.
     fn next_group(&self) -> Option<Vec<Batch>> {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.volume.wants_commit() && !self.has_ended());
         (!self.has_ended()).then(|| state.volume.seal())
     }
 
-    /// Time stands still while the store is away, so that no session expires for want of a leader.
+    /// There are no ticks while the store is unreachable, so that no session expires because the volume has
+    /// no leader.
     async fn tick_for_ever(self: &Arc<Self>) {
         while self.leader.valid().await.is_ok() {
             self.with_volume(|volume| {

@@ -12,10 +12,11 @@ use catena_types::{
 
 use crate::volume::{Job, JobError, Work};
 
-/// Longer than a chain's failover. After it, the volume gets a chance to decide differently.
+/// Longer than a chain's failover. A job that times out lets the volume decide again, for example on another
+/// chain.
 const JOB_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a write to a chain that is only slow, as it is on a full link. Giving up would cost a fence and a trim, during
-/// which no append is accepted, and then the same bytes would join the same queues again.
+/// For a write to a chain that is only slow, as it is on a full link. Giving up would cost a fence and a
+/// trim, during which no append is accepted, and then the same bytes would join the same queues again.
 const SLOW_CHAIN_TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
 const THREADS_PER_JOB: usize = 32;
@@ -108,11 +109,12 @@ impl Worker<'_> {
             self.patch(*index, place, Operation::Patch { patch, create }, payload)
         };
         let results = in_parallel(&Vec::from_iter(pieces), THREADS_PER_JOB, write);
-        results.into_iter().collect::<Result<(), _>>().map_err(|error| self.judge(&error))?;
+        results.into_iter().collect::<Result<(), _>>().map_err(|error| self.classify(&error))?;
         Ok(created)
     }
 
-    /// Keeps to the file's stripe over the cluster if that chain looks healthy, so that the layout stays small.
+    /// Keeps to the file's stripe over the cluster if that chain looks healthy, so that the layout stays
+    /// small.
     fn place(&self, index: u64) -> Result<Run, JobError> {
         let generation = self.job.epoch.0;
         let stripe =
@@ -128,7 +130,7 @@ impl Worker<'_> {
         let Job { inode, epoch, .. } = *self.job;
         let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.deadline()).map(drop);
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
-        fenced.map_err(|error| self.judge(&error))?;
+        fenced.map_err(|error| self.classify(&error))?;
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
         let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
         match self.patch(index, place, operation, &Payload::default()) {
@@ -136,7 +138,7 @@ impl Worker<'_> {
             Err(Error::Refused { refusal: Refusal::Absent, .. }) => Ok(Layout::default()),
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
-            Err(error) => Err(self.judge(&error)),
+            Err(error) => Err(self.classify(&error)),
         }
     }
 
@@ -144,14 +146,14 @@ impl Worker<'_> {
         let chunk = place.chunk(self.job.inode, index);
         let (began, may_move) = (Instant::now(), matches!(operation, Operation::Patch { create: true, .. }));
         let gives_up = || {
-            (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.is_hopeless(place.chain, may_move)
+            (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(place.chain, may_move)
         };
         let deadline = Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up);
         self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
     }
 
     /// Whether the chain takes no writes, or a chunk that `may_move` would be better off on another.
-    fn is_hopeless(&self, chain: ChainId, may_move: bool) -> bool {
+    fn should_give_up(&self, chain: ChainId, may_move: bool) -> bool {
         self.chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
             || may_move && (self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain))
     }
@@ -160,7 +162,7 @@ impl Worker<'_> {
         Deadline::within(JOB_TIMEOUT).unless(self.cancelled)
     }
 
-    fn judge(&self, error: &Error) -> JobError {
+    fn classify(&self, error: &Error) -> JobError {
         if !(self.cancelled)() {
             tracing::warn!(inode = %self.job.inode, %error, "cannot write to a file's chains");
         }
@@ -179,7 +181,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_are_cut_at_chunk_boundaries_and_take_the_place_of_holes() {
+    fn records_are_split_at_chunk_boundaries_and_take_the_place_of_holes() {
         let records = [Bytes::from_static(b"abc"), Bytes::from_static(b"defg")];
         let pieces = pieces(2 * u64::from(CHUNK_BYTES) - 4, &records, &[2, 9].into());
         let seen: Vec<_> =

@@ -1,8 +1,9 @@
 //! Compares the members of a chain.
 //!
-//! Their indexes are read side by side. One version with two sets of checksums is damage as it stands. But two
-//! versions are what any write looks like halfway down the chain, so that chunk is then *read* from each member in
-//! turn, twice. Reads are linearizable and versions only rise: if each member says the same both times, all must agree.
+//! The members' indexes are read side by side. One version with two sets of checksums is damage. But a write
+//! that is halfway down the chain also shows as two versions, so such a chunk is then *read* from each
+//! member, twice. Reads are linearizable and versions only rise, so if each member answers the same both
+//! times, all must agree.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
 use super::Flaw;
 
-/// Far longer than a chain's failover: a server that is short of processors must not pass for one that is down.
+/// Far longer than a chain's failover: a server that is short of processors must not pass for one that is
+/// down.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Reading the data yields to clients.
 const TIMEOUT_FOR_DATA: Duration = Duration::from_secs(120);
@@ -40,7 +42,7 @@ impl Inspector<'_> {
         let (deadline, mut after) = (if self.reads_data { TIMEOUT_FOR_DATA } else { TIMEOUT }, None);
         loop {
             let pages = self.chunks.inspect(chain, after, self.reads_data, Deadline::within(deadline))?;
-            scan.note_conditions(&pages);
+            scan.record_conditions(&pages);
             // Every member has been heard up to here.
             after = pages.iter().filter_map(|(_, page)| page.continue_after).min();
             for (chunk, copies) in align(&pages, after) {
@@ -49,7 +51,7 @@ impl Inspector<'_> {
                     scan.chunks += 1;
                     scan.copies += copies.len() as u64;
                 }
-                if let Some(targets) = self.dissenters(chain, &copies, pages.len())? {
+                if let Some(targets) = self.divergent_members(chain, &copies, pages.len())? {
                     scan.flaws.insert((Flaw::Divergent, chunk), targets);
                 }
             }
@@ -63,7 +65,7 @@ impl Inspector<'_> {
         Ok(self.versions(chain, chunk)?.iter().any(|(_, version)| version.is_some()))
     }
 
-    fn dissenters(
+    fn divergent_members(
         self,
         chain: ChainId,
         copies: &Answers<ChunkCopy>,
@@ -82,8 +84,9 @@ impl Inspector<'_> {
 }
 
 impl Scan {
-    /// Also beyond where the pages end together: a copy that has been repaired will not say so again.
-    fn note_conditions(&mut self, pages: &Answers<Inspection>) {
+    /// Records corrupt and repaired copies, even past the end of the shortest page: a repair is reported only
+    /// once.
+    fn record_conditions(&mut self, pages: &Answers<Inspection>) {
         for (target, copy) in
             pages.iter().flat_map(|(target, page)| page.copies.iter().map(|copy| (*target, copy)))
         {
@@ -115,7 +118,7 @@ pub fn lasting_disagreement(
     minority(first, |version| *version).filter(|_| first == second)
 }
 
-/// The members that no majority agrees with. Nothing if all agree.
+/// The members that no majority agrees with. `None` if all agree.
 fn minority<T, Key: PartialEq>(answers: &Answers<T>, key: impl Fn(&T) -> Key) -> Option<Vec<TargetId>> {
     let support = |answer: &T| answers.iter().filter(|(_, other)| key(other) == key(answer)).count();
     let few = answers.iter().filter(|(_, answer)| 2 * support(answer) <= answers.len());

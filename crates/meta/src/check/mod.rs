@@ -1,13 +1,14 @@
-//! Checks a cluster while it runs: each namespace against itself, layouts against chains, and copies against each other.
+//! Checks a cluster while it runs: each namespace against itself, layouts against chains, and copies against
+//! each other.
 //!
-//! It changes nothing and stops nobody, so files come and go while it looks. What seems wrong is therefore only a
-//! suspect, and is reported once an order of events has been seen that no correct cluster can produce. Nothing rests
-//! on how long something takes.
+//! The check takes no lease and pauses no client, so files come and go while it runs. An apparent flaw is
+//! therefore only a suspect. It is reported once the check has seen an order of events that no correct
+//! cluster can produce. No finding depends on timing.
 //!
-//! - A namespace is judged from its log, which is the volume at one instant.
-//! - A chunk is *missing* if a snapshot names it, then no member has it, and then a later snapshot still names it.
-//!   A chunk that leaves a layout never returns to it, so it was named all the while.
-//! - A chunk is *orphaned* if it is on a chain both before and after a snapshot that has no use for it.
+//! - A namespace is checked from its log, which is the volume at one instant.
+//! - A chunk is *missing* if a snapshot names it, then no member has it, and then a later snapshot still
+//!   names it. A chunk that leaves a layout never returns to it, so it was named all the while.
+//! - A chunk is *orphaned* if it is on a chain both before and after a snapshot that does not refer to it.
 //! - For copies, see `copies`.
 
 mod copies;
@@ -33,7 +34,7 @@ use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
 
-/// The worst come first.
+/// A kind of inconsistency that the check can find. The worst come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
@@ -47,22 +48,25 @@ pub enum Flaw {
     Dangling,
     /// An inode has links, but no path leads to it.
     Unreachable,
+    /// An inode's link count does not match the entries that refer to it.
     LinkCount,
     /// A chunk of an inode that was never made, and so will never be collected.
     Stray,
-    /// A chunk that no file names, and that the volume's next sweep will delete. Writers that die leave these.
+    /// A chunk that no file names, and that the volume's next sweep will delete. Writers that die leave
+    /// these.
     Orphaned,
     /// A copy failed its checksums, and its server has repaired it.
     Repaired,
 }
 
 impl Flaw {
+    /// False for the flaws that the cluster corrects by itself.
     pub fn is_damage(self) -> bool {
         self < Self::Orphaned
     }
 }
 
-/// One kind of flaw in one inode.
+/// All flaws of one kind in one inode.
 #[derive(Debug, Serialize)]
 pub struct Finding {
     pub flaw: Flaw,
@@ -73,6 +77,7 @@ pub struct Finding {
     pub example: Option<Site>,
 }
 
+/// Where a flawed chunk is stored.
 #[derive(Clone, Debug, Serialize)]
 pub struct Site {
     pub chain: ChainId,
@@ -81,6 +86,7 @@ pub struct Site {
     pub targets: Vec<TargetId>,
 }
 
+/// How much a check covered, and what it found.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub inodes: u64,
@@ -91,49 +97,54 @@ pub struct Report {
     pub unchecked: BTreeMap<ChainId, String>,
 }
 
+/// The inputs of one run of `catena fsck`.
 pub struct Check<'a> {
+    /// All of the cluster's volumes. A chunk of any other volume is reported as stray.
     pub volumes: &'a [VolumeId],
     /// Reads a volume's log to its end.
     pub load: &'a dyn Fn(VolumeId) -> Result<Image>,
-    /// It has an admin's credentials, and the whole table.
+    /// A client with an admin's credentials and the whole chain table.
     pub chunks: &'a ChunkClient,
     /// Have every byte of every copy read from its drive, and not only the checksums.
     pub reads_data: bool,
+    /// Called with a line of text for the operator as the check advances.
     pub progress: &'a (dyn Fn(String) + Sync),
 }
 
 type Suspect = (ChainId, ChunkId);
 
 #[derive(Default)]
-struct Case {
+struct Results {
     report: Report,
     findings: BTreeMap<(Flaw, InodeId), Finding>,
 }
 
 impl Check<'_> {
+    /// Fails if a volume cannot be loaded. A chain that does not answer is listed in [`Report::unchecked`].
     pub fn run(&self) -> Result<Report> {
-        let (mut case, mut expected) = (Case::default(), Expected::default());
+        let (mut results, mut expected) = (Results::default(), Expected::default());
         for &volume in self.volumes {
             let snapshot = self.snapshot(volume)?;
-            snapshot.flaws().into_iter().for_each(|(flaw, inode)| _ = case.find(flaw, inode));
+            snapshot.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
             snapshot.layouts().for_each(|(inode, layout)| expected.add(inode, layout));
-            case.report.inodes += snapshot.layouts().count() as u64;
+            results.report.inodes += snapshot.layouts().count() as u64;
         }
-        let unnamed = self.scan_chains(&expected, &mut case);
-        let unseen =
-            Vec::from_iter(expected.unseen().filter(|(chain, _)| !case.report.unchecked.contains_key(chain)));
+        let unnamed = self.scan_chains(&expected, &mut results);
+        let unseen = Vec::from_iter(
+            expected.unseen().filter(|(chain, _)| !results.report.unchecked.contains_key(chain)),
+        );
         drop(expected);
 
         for &volume in self.volumes {
             let own = |all: &[Suspect]| {
                 Vec::from_iter(all.iter().copied().filter(|it| VolumeId::of(it.1.inode) == volume))
             };
-            self.judge(volume, own(&unseen), own(&unnamed), &mut case)?;
+            self.confirm_suspects(volume, own(&unseen), own(&unnamed), &mut results)?;
         }
         let foreign =
             unnamed.into_iter().filter(|(_, chunk)| !self.volumes.contains(&VolumeId::of(chunk.inode)));
-        foreign.for_each(|suspect| case.convict(Flaw::Stray, suspect));
-        Ok(Report { findings: case.findings.into_values().collect(), ..case.report })
+        foreign.for_each(|suspect| results.add_chunk(Flaw::Stray, suspect));
+        Ok(Report { findings: results.findings.into_values().collect(), ..results.report })
     }
 
     fn snapshot(&self, volume: VolumeId) -> Result<Snapshot> {
@@ -146,7 +157,7 @@ impl Check<'_> {
     }
 
     /// Returns the chunks that were not expected.
-    fn scan_chains(&self, expected: &Expected, case: &mut Case) -> Vec<Suspect> {
+    fn scan_chains(&self, expected: &Expected, results: &mut Results) -> Vec<Suspect> {
         let (chains, done) =
             (Vec::from_iter((0..self.chunks.chain_count()).map(ChainId)), AtomicUsize::new(0));
         let (inspector, progress) = (self.inspector(), self.progress);
@@ -159,55 +170,60 @@ impl Check<'_> {
         });
         let mut all_unnamed = Vec::new();
         for (chain, scan, unnamed, outcome) in scans {
-            case.report.chunks += scan.chunks;
-            case.report.copies += scan.copies;
-            case.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
+            results.report.chunks += scan.chunks;
+            results.report.copies += scan.copies;
+            results.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
             scan.flaws
                 .into_iter()
-                .for_each(|((flaw, chunk), targets)| case.add(flaw, Site { chain, chunk, targets }));
+                .for_each(|((flaw, chunk), targets)| results.add(flaw, Site { chain, chunk, targets }));
             all_unnamed.extend(unnamed);
         }
         all_unnamed
     }
 
-    /// Tries the volume's suspects, and puts paths to its findings.
-    fn judge(
+    /// Confirms or clears the volume's suspects, and adds paths to its findings.
+    fn confirm_suspects(
         &self,
         volume: VolumeId,
         mut unseen: Vec<Suspect>,
         mut unnamed: Vec<Suspect>,
-        case: &mut Case,
+        results: &mut Results,
     ) -> Result<()> {
-        if unseen.is_empty() && unnamed.is_empty() && case.inodes_of(volume).is_empty() {
+        if unseen.is_empty() && unnamed.is_empty() && results.inodes_of(volume).is_empty() {
             return Ok(());
         }
         let mut snapshot = self.snapshot(volume)?;
         unnamed.retain(|&suspect| {
             matches!(snapshot.status(suspect), ChunkStatus::Orphaned | ChunkStatus::Stray)
         });
-        for suspect in self.those_that(true, &unnamed, case) {
+        for suspect in self.filter_by_existence(true, &unnamed, results) {
             let flaw =
                 if snapshot.status(suspect) == ChunkStatus::Stray { Flaw::Stray } else { Flaw::Orphaned };
-            case.convict(flaw, suspect);
+            results.add_chunk(flaw, suspect);
         }
         unseen.retain(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
-        let absent = self.those_that(false, &unseen, case);
+        let absent = self.filter_by_existence(false, &unseen, results);
         if !absent.is_empty() {
             drop(snapshot);
             snapshot = self.snapshot(volume)?;
         }
         let missing = absent.into_iter().filter(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
-        missing.for_each(|suspect| case.convict(Flaw::Missing, suspect));
+        missing.for_each(|suspect| results.add_chunk(Flaw::Missing, suspect));
 
-        let paths = snapshot.paths(&case.inodes_of(volume));
-        for finding in case.findings.values_mut().filter(|finding| VolumeId::of(finding.inode) == volume) {
+        let paths = snapshot.paths(&results.inodes_of(volume));
+        for finding in results.findings.values_mut().filter(|finding| VolumeId::of(finding.inode) == volume) {
             finding.path = paths.get(&finding.inode).map(|path| volume.show_path(path));
         }
         Ok(())
     }
 
     /// The suspects that exist now, or those that do not.
-    fn those_that(&self, exist: bool, suspects: &[Suspect], case: &mut Case) -> BTreeSet<Suspect> {
+    fn filter_by_existence(
+        &self,
+        exist: bool,
+        suspects: &[Suspect],
+        results: &mut Results,
+    ) -> BTreeSet<Suspect> {
         let inspector = self.inspector();
         let answers = in_parallel(suspects, THREADS, |&(chain, chunk)| {
             ((chain, chunk), inspector.exists(chain, chunk))
@@ -216,14 +232,14 @@ impl Check<'_> {
         for (suspect, answer) in answers {
             match answer {
                 Ok(exists) => chosen.extend((exists == exist).then_some(suspect)),
-                Err(error) => drop(case.report.unchecked.insert(suspect.0, error.to_string())),
+                Err(error) => drop(results.report.unchecked.insert(suspect.0, error.to_string())),
             }
         }
         chosen
     }
 }
 
-impl Case {
+impl Results {
     fn find(&mut self, flaw: Flaw, inode: InodeId) -> &mut Finding {
         self.findings.entry((flaw, inode)).or_insert(Finding {
             flaw,
@@ -240,7 +256,7 @@ impl Case {
         finding.example.get_or_insert(site);
     }
 
-    fn convict(&mut self, flaw: Flaw, (chain, chunk): Suspect) {
+    fn add_chunk(&mut self, flaw: Flaw, (chain, chunk): Suspect) {
         self.add(flaw, Site { chain, chunk, targets: Vec::new() });
     }
 

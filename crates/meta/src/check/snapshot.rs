@@ -1,4 +1,5 @@
-//! A volume at one instant. Nothing about it is taken for granted, so no damage can make the check panic or loop.
+//! A volume at one instant. Nothing about it is taken for granted, so no damage can make the check panic or
+//! loop.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -8,10 +9,11 @@ use catena_wire::meta::{Kind, Name, VolumeId};
 use super::Flaw;
 use crate::tree::{Link, Record, Tree};
 
+/// A volume's tree, with the indexes that the check needs.
 pub struct Snapshot {
     volume: VolumeId,
     tree: Tree,
-    /// The directories that a path leads to, each of which knows the way back.
+    /// The directories that a path leads to, each of which records its parent correctly.
     reachable: BTreeSet<InodeId>,
     with_garbage: BTreeSet<InodeId>,
 }
@@ -21,7 +23,7 @@ pub struct Snapshot {
 pub enum ChunkStatus {
     Named,
     /// It may yet be published, is about to be deleted, or is kept after a restore.
-    InHand,
+    AccountedFor,
     Orphaned,
     Stray,
 }
@@ -42,15 +44,15 @@ impl Snapshot {
         while let Some(directory) = waiting.pop() {
             if snapshot.reachable.insert(directory) {
                 let links = snapshot.tree.entries_from(directory, 0).map(|(_, link)| link);
-                let below =
-                    links.filter(|link| link.kind == Kind::Directory && snapshot.bears_out(directory, link));
+                let below = links
+                    .filter(|link| link.kind == Kind::Directory && snapshot.matches_entry(directory, link));
                 waiting.extend(below.map(|link| link.inode));
             }
         }
         snapshot
     }
 
-    /// Of every inode, in order.
+    /// The layout of every inode, in order.
     pub fn layouts(&self) -> impl Iterator<Item = (InodeId, &Layout)> {
         self.tree.inodes.iter().map(|(id, inode)| (id, &inode.layout))
     }
@@ -62,7 +64,7 @@ impl Snapshot {
                 u64::from(link.kind == Kind::Directory);
             let is_graft =
                 VolumeId::of(link.inode) > self.volume && link.inode == VolumeId::of(link.inode).root();
-            if self.bears_out(directory, link) {
+            if self.matches_entry(directory, link) {
                 let counts = entry_counts.entry(link.inode).or_default();
                 counts.names += 1;
                 counts.has_path |= self.reachable.contains(&directory);
@@ -91,7 +93,7 @@ impl Snapshot {
             || self.with_garbage.contains(&inode)
             || inode < self.volume.inode(self.tree.spared_below)
         {
-            ChunkStatus::InHand
+            ChunkStatus::AccountedFor
         } else if inode < self.volume.inode(self.tree.next_number) {
             ChunkStatus::Orphaned
         } else {
@@ -99,7 +101,7 @@ impl Snapshot {
         }
     }
 
-    /// One for each of these inodes that has any.
+    /// One path for each of these inodes that is reachable.
     pub fn paths(&self, inodes: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
         let entries = self.tree.entries.iter();
         let wanted =
@@ -108,12 +110,12 @@ impl Snapshot {
     }
 
     fn path(&self, directory: InodeId, name: &[u8]) -> Name {
-        let root_is_sound = self.record(self.volume.root()).is_some_and(|root| root.position().is_none());
-        if root_is_sound { self.tree.path(directory, name) } else { name.into() }
+        let root_is_intact = self.record(self.volume.root()).is_some_and(|root| root.position().is_none());
+        if root_is_intact { self.tree.path(directory, name) } else { name.into() }
     }
 
     /// Whether the inode is what the entry says. A directory must name the entry in turn.
-    fn bears_out(&self, directory: InodeId, link: &Link) -> bool {
+    fn matches_entry(&self, directory: InodeId, link: &Link) -> bool {
         self.record(link.inode).is_some_and(|record| {
             let is_in_place =
                 record.kind != Kind::Directory || record.position() == Some((directory, &link.name));

@@ -1,4 +1,5 @@
-//! Damage that no running cluster can be talked into. The command's own tests plant the rest in real ones.
+//! Damage that cannot be caused in a running cluster. The tests of `catena fsck` plant the other kinds in
+//! real clusters.
 
 use catena_types::{ChainVersion, Version};
 use catena_wire::meta::Kind;
@@ -24,7 +25,8 @@ fn entry(directory: u64, cookie: u64, target: Option<(u64, Kind)>) -> Change {
     Change::Entry { directory: InodeId(directory), cookie, link }
 }
 
-/// A directory, a file with a name there and one in the root, a graft, and a file that was removed while open.
+/// A directory, a file with a name there and one in the root, a graft, and a file that was removed while
+/// open.
 fn flaws_after(damage: impl IntoIterator<Item = Change>) -> Vec<(Flaw, u64)> {
     let sound = [
         inode(ROOT, Kind::Directory, 4, None),
@@ -81,10 +83,10 @@ fn members_disagree_only_if_no_write_can_explain_it() {
         let version = |sequence| (sequence > 0).then_some(Version { chain: ChainVersion(1), sequence });
         Vec::from_iter((0..).map(TargetId).zip(sequences.map(version)))
     };
-    let judge = |first, second| lasting_disagreement(&round(first), &round(second));
-    assert_eq!(judge([1, 1, 1], [1, 1, 1]), None);
-    assert_eq!(judge([1, 1, 2], [2, 2, 2]), None);
-    assert_eq!(judge([0, 1, 0], [0, 0, 0]), None);
-    assert_eq!(judge([2, 2, 1], [2, 2, 1]), Some(vec![TargetId(2)]));
-    assert_eq!(judge([1, 0, 1], [1, 0, 1]), Some(vec![TargetId(1)]));
+    let confirm_suspects = |first, second| lasting_disagreement(&round(first), &round(second));
+    assert_eq!(confirm_suspects([1, 1, 1], [1, 1, 1]), None);
+    assert_eq!(confirm_suspects([1, 1, 2], [2, 2, 2]), None);
+    assert_eq!(confirm_suspects([0, 1, 0], [0, 0, 0]), None);
+    assert_eq!(confirm_suspects([2, 2, 1], [2, 2, 1]), Some(vec![TargetId(2)]));
+    assert_eq!(confirm_suspects([1, 0, 1], [1, 0, 1]), Some(vec![TargetId(1)]));
 }

@@ -1,8 +1,8 @@
 //! Compares a restored tree with the chains.
 //!
-//! A chunk that has been deleted needs no help: reading it is an error. But a chunk that has been *shortened*, by a
-//! truncation after the backup, would read as zeros, just as the end of a sparse chunk does. The two differ in
-//! that a chunk is shortened only behind a new fence.
+//! A chunk that has been deleted needs no help: reading it is an error. But a chunk that has been
+//! *shortened*, by a truncation after the backup, would read as zeros, just as the end of a sparse chunk
+//! does. The two differ in that a chunk is shortened only behind a new fence.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,11 +21,11 @@ use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// No chunk has it.
+/// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
 
-/// Returns the paths of the files that have lost bytes, all of which now read as an error. `epoch` is the last that
-/// was used before the backup began.
+/// Returns the paths of the files that have lost bytes, all of which now read as an error. `epoch` is the
+/// last that was used before the backup began.
 pub fn find_damage(
     tree: &mut Tree,
     volume: VolumeId,
@@ -102,7 +102,8 @@ impl DamageSearch<'_> {
         is_named
     }
 
-    /// A write to a chunk that cannot exist changes nothing, and is refused for the fence before anything else.
+    /// A write to a chunk that cannot exist changes nothing, and is refused for the fence before anything
+    /// else.
     fn was_fenced_since(&self, chain: ChainId, inode: InodeId) -> Result<bool, Error> {
         let chunk = ChunkId { inode, generation: LOST_GENERATION, index: 0 };
         let operation = Operation::Patch { patch: Patch::EMPTY, create: false };

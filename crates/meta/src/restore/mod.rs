@@ -1,10 +1,11 @@
 //! Puts a backup of a volume into a store. The chains have moved on since it was taken, and are not touched.
 //!
 //! Invariants:
-//! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on the
-//!   manager refuses any store of an earlier one.
+//! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on
+//!   the manager refuses any store of an earlier one.
 //! - Every session is gone, and its lease has run out, before the store can be served from.
-//! - Bytes that are lost read as an error (`search`). Bytes that were added are cut off before a file grows.
+//! - Bytes that have been lost since the backup read as an error (`damage`). Bytes that were added are
+//!   trimmed before a file grows.
 //! - No chunk that the backup does not know is deleted until the operator has finished the restore.
 
 mod damage;
@@ -25,24 +26,28 @@ use crate::log::{Group, Reader, Writer};
 use crate::tree::{Change, Detail, Record, Tree};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
-/// The manager lists a meta server for ten seconds after it has stopped.
-const DEPARTURE: Duration = Duration::from_secs(15);
+/// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
+/// stopped.
+const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// A volume as a backup has it.
+/// A volume's state, rebuilt in memory from the pages of a backup.
 #[derive(Default)]
 pub struct Image {
     reader: Reader,
-    /// From the first page.
+    /// The lineage ID and the latest epoch, from the first page.
     origin: Option<(u64, Epoch)>,
 }
 
+/// The result of restoring one volume.
 pub struct Restored {
+    /// The number of inodes of every kind.
     pub files: u64,
-    /// The paths of those that have lost bytes since the backup.
+    /// The paths of the files that have lost bytes since the backup.
     pub damaged: Vec<Name>,
 }
 
 impl Image {
+    /// Replays the next page. Pages must be added in order.
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
         self.origin.get_or_insert((page.lineage_id, page.epoch));
         page.segments.iter().try_for_each(|segment| self.reader.read(segment))
@@ -52,7 +57,8 @@ impl Image {
         self.reader.into_tree()
     }
 
-    /// `chunks` has an admin's credentials.
+    /// Writes the volume into `store`. `chunks` must have an admin's credentials. If the store has the volume
+    /// already, this fails unless `replace` is set, which **erases the stored volume**.
     pub async fn restore(
         self,
         volume: VolumeId,
@@ -71,7 +77,7 @@ impl Image {
         );
         let leases_end = Instant::now() + LEASE_EXPIRES_AFTER;
         let era = new_era(&lineage_guard, Lineage { lineage_id, revision: self.reader.revision() }).await?;
-        await_departure(&lineage_guard).await?;
+        await_meta_exit(&lineage_guard).await?;
         // Until then a mount may still be writing. The drives have recorded the era by then, too.
         sleep_until(leases_end).await;
 
@@ -83,7 +89,7 @@ impl Image {
     }
 }
 
-/// One that the cluster has begun, and that the volume has not been in.
+/// Returns an era that the volume has never been in, and has the manager begin it if necessary.
 async fn new_era(lineage_guard: &LineageGuard<'_>, backup: Lineage) -> Result<Era> {
     let known = lineage_guard.known().await?.unwrap_or(backup);
     ensure!(
@@ -91,15 +97,15 @@ async fn new_era(lineage_guard: &LineageGuard<'_>, backup: Lineage) -> Result<Er
         "the backup is of another cluster's volume {}",
         lineage_guard.volume.0
     );
-    let least = Era::of_revision(known.revision.max(backup.revision)).next().map_err(|why| anyhow!(why))?;
-    match lineage_guard.ask(&Request::Admin(Admin::AdvanceEra(least))).await? {
+    let min_era = Era::of_revision(known.revision.max(backup.revision)).next().map_err(|why| anyhow!(why))?;
+    match lineage_guard.ask(&Request::Admin(Admin::AdvanceEra(min_era))).await? {
         Response::Refused(reason) => bail!("the manager refuses: {reason}"),
         _ => lineage_guard.era().await,
     }
 }
 
-async fn await_departure(lineage_guard: &LineageGuard<'_>) -> Result<()> {
-    let deadline = Instant::now() + DEPARTURE;
+async fn await_meta_exit(lineage_guard: &LineageGuard<'_>) -> Result<()> {
+    let deadline = Instant::now() + META_EXIT_TIMEOUT;
     while let Response::Metas(metas) = lineage_guard.ask(&Request::Metas).await?
         && let Some(meta) = metas.iter().find(|meta| meta.volume == u32::from(lineage_guard.volume.0))
     {
@@ -115,7 +121,8 @@ async fn await_departure(lineage_guard: &LineageGuard<'_>) -> Result<()> {
 
 /// Drops all that belonged to sessions, and marks every file whose chunks may have changed.
 pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
-    // A proposed chunk that never landed is then reported as missing, which is safer than passing for no bytes.
+    // A proposed chunk that never landed is then reported as missing, which is safer than showing the file as
+    // empty.
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
@@ -133,7 +140,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     }
 }
 
-/// The founding comes last: until then a meta server takes the store for empty.
+/// The lineage ID is written last: until then a meta server treats the store as empty.
 async fn write(
     lineage_guard: &LineageGuard<'_>,
     role: &Role,
@@ -144,14 +151,14 @@ async fn write(
     let leader =
         role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
     let revision = write_log(&leader, tree, era).await?;
-    lineage_guard.note(Lineage { lineage_id, revision }).await?;
+    lineage_guard.record(Lineage { lineage_id, revision }).await?;
     write_lineage_id(&leader, lineage_id).await?;
     leader.resign().await;
     Ok(())
 }
 
 async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
-    let (mut log, mut full) = (Writer::restating(era), Batch::default());
+    let (mut log, mut full) = (Writer::for_empty_store(era), Batch::default());
     while log.needs_compaction() {
         for batch in log.write(Group::default(), tree) {
             if !full.has_room_for(batch.len(), batch.bytes()) {

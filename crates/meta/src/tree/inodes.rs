@@ -1,5 +1,6 @@
-//! The table of inodes. Their numbers are given out in order, so they are kept in pages of neighbours: finding one
-//! among ten million then costs a cache miss or two, where a B-tree of them cost one at every level.
+//! The table of inodes. Their numbers are given out in order, so they are kept in pages of neighbours:
+//! finding one among ten million then costs a cache miss or two, where a B-tree of them cost one at every
+//! level.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Index;
@@ -12,9 +13,10 @@ const PAGE_NUMBERS: u64 = 256;
 /// A page grows and shrinks by this many, since doubling would waste a third of the memory.
 const PAGE_STEP: usize = 8;
 
+/// A map from inode number to inode.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inodes {
-    /// None is empty.
+    /// No page is empty.
     pages: HashMap<u64, Page>,
     /// The keys of `pages`.
     order: BTreeSet<u64>,

@@ -32,12 +32,14 @@ pub const LAST_CLIENT: ClientId = ClientId(u64::MAX);
 /// The end and the holder of each range, by file and start. A file's ranges never overlap each other.
 pub type HeldRanges = BTreeMap<(InodeId, u64), (u64, ClientId)>;
 
+/// A file, a directory or another kind of inode. Only files have chunks in their layout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Inode {
     pub record: Record,
     pub layout: Layout,
 }
 
+/// Everything that a volume stores, and the indexes and sums that are derived from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {
     /// Inodes, cookies and garbage take their numbers from here.
@@ -61,7 +63,7 @@ pub struct Tree {
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
     pub quota: Quota,
-    /// Until a restore is finished, no chunk of an inode with a lower number is taken for litter.
+    /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number.
     pub spared_below: u64,
     pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
@@ -111,8 +113,8 @@ impl Tree {
                 }
                 set(&mut self.sessions, client, state);
             }
-            Change::Outcome { client, sequence, settled, outcome } => {
-                self.forget_outcomes(client, settled);
+            Change::Outcome { client, sequence, oldest_in_flight, outcome } => {
+                self.forget_outcomes(client, oldest_in_flight);
                 self.outcomes.insert((client, sequence), outcome);
             }
             Change::Garbage { number, garbage } => {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use catena_types::InodeId;
 use hashbrown::HashTable;
 
-/// One table would stop the volume for a second whenever it grew.
+/// A single table would stall the volume for a second whenever it was resized.
 const SHARDS: usize = 256;
 
 /// Each entry's [`digest`] and cookie. Two names may have one digest.
@@ -46,7 +46,7 @@ impl PartialEq for Names {
 
 impl Eq for Names {}
 
-/// A table uses the lowest bits and the highest.
+/// Uses the middle bits, because a hash table uses the lowest and the highest.
 fn shard(digest: u64) -> usize {
     (digest >> 32) as usize % SHARDS
 }

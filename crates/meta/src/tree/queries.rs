@@ -34,6 +34,7 @@ impl Tree {
         self.write_epochs.get(&inode).map_or(Taint::Clean, |write_epoch| write_epoch.taint)
     }
 
+    /// Whether a client has a write lease on the file, or the leader is ordering appends to it.
     pub fn is_being_written(&self, inode: InodeId) -> bool {
         let write_epoch = self.write_epochs.get(&inode);
         write_epoch
@@ -47,7 +48,7 @@ impl Tree {
         (!size.is_multiple_of(CHUNK_BYTES.into())).then_some((index, place))
     }
 
-    pub fn check_room_for_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
+    pub fn check_may_add_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
         let is_full = self.file(inode)?.layout.runs().len() > MAX_RUNS && !bound.is_empty();
         if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
     }
@@ -64,7 +65,7 @@ impl Tree {
         self.range_leases_in(inode, 0..u64::MAX).map(|(leased, _)| leased.end - leased.start).sum()
     }
 
-    /// The first chunk that has room past the file's size.
+    /// The index of the first chunk that is not wholly below the file's size.
     pub fn end_index(&self, inode: InodeId) -> u64 {
         self.inodes[&inode].record.size / u64::from(CHUNK_BYTES)
     }

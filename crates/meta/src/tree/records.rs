@@ -7,7 +7,7 @@ use catena_types::{ClientId, Epoch, InodeId, Layout};
 use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// An inode but for its layout.
+/// An inode's attributes: everything but its layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub kind: Kind,
@@ -24,16 +24,15 @@ pub struct Record {
     pub detail: Option<Box<Detail>>,
 }
 
+/// What only some kinds of inode have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detail {
+    /// A symbolic link's target.
     Target(Bytes),
     /// A directory's one entry. A volume's root has none.
-    Position {
-        parent: InodeId,
-        name: Name,
-    },
-    /// A file that has not been written since it came from a backup. Its chunks may have bytes past its size, and
-    /// writers from before the restore have not been fenced.
+    Position { parent: InodeId, name: Name },
+    /// A file that has not been written since it came from a backup. Its chunks may have bytes past its size,
+    /// and writers from before the restore have not been fenced.
     Restored,
 }
 
@@ -73,6 +72,7 @@ impl Record {
     }
 }
 
+/// A directory entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     pub name: Box<[u8]>,
@@ -80,8 +80,8 @@ pub struct Link {
     pub kind: Kind,
 }
 
-/// A stretch of a file's life in which it is written under one epoch. It lasts while anyone may write, and
-/// then until its taint has been repaired.
+/// A time during which a file is written under one epoch. It lasts while anyone may write, and then until its
+/// taint has been repaired.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteEpoch {
     /// Also the generation of the chunks that are created in it.
@@ -92,6 +92,8 @@ pub struct WriteEpoch {
     pub taint: Taint,
 }
 
+/// What lost writers, truncations and failed appends may have left in a file's chunks, from least to most
+/// harmful.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Taint {
     #[default]
@@ -102,12 +104,14 @@ pub enum Taint {
     Suspect,
 }
 
+/// An advisory lock, and the client that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
     pub client: ClientId,
     pub lock: Lock,
 }
 
+/// The durable part of a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionState {
     Active,
@@ -135,7 +139,7 @@ pub enum Outcome {
 pub enum Loss {
     NoSpace,
     Damaged,
-    /// Its leader died, and the next went on while its writer was silent.
+    /// The file went on without the append while its writer was silent, for example after a failover.
     Overtaken,
 }
 
@@ -146,84 +150,44 @@ pub struct Garbage {
     pub chunks: Layout,
 }
 
-/// Sets part of the tree to a value, or removes it. None depends on what was there before.
+/// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
+    /// The counter from which inodes, cookies and garbage records take their numbers.
     NextNumber(u64),
-    Inode {
-        inode: InodeId,
-        record: Option<Record>,
-    },
+    /// An inode's attributes. `None` removes the inode, with its layout.
+    Inode { inode: InodeId, record: Option<Record> },
     /// Makes a hole of `unbound`, then overlays `bound`.
-    Layout {
-        inode: InodeId,
-        unbound: Range<u64>,
-        bound: Layout,
-    },
-    Entry {
-        directory: InodeId,
-        cookie: u64,
-        link: Option<Link>,
-    },
-    Xattr {
-        inode: InodeId,
-        name: Name,
-        value: Option<Bytes>,
-    },
-    WriteEpoch {
-        inode: InodeId,
-        write_epoch: Option<WriteEpoch>,
-    },
-    Writer {
-        inode: InodeId,
-        client: ClientId,
-        present: bool,
-    },
+    Layout { inode: InodeId, unbound: Range<u64>, bound: Layout },
+    /// The directory entry with this cookie.
+    Entry { directory: InodeId, cookie: u64, link: Option<Link> },
+    /// One extended attribute.
+    Xattr { inode: InodeId, name: Name, value: Option<Bytes> },
+    /// A file's write epoch. Ending it also clears `Overwritable`.
+    WriteEpoch { inode: InodeId, write_epoch: Option<WriteEpoch> },
+    /// Whether a client has a write lease on a file.
+    Writer { inode: InodeId, client: ClientId, present: bool },
     /// The end of the reservation at `start`, and who has it.
-    Reservation {
-        inode: InodeId,
-        start: u64,
-        reservation: Option<(u64, ClientId)>,
-    },
-    Locks {
-        inode: InodeId,
-        locks: Vec<HeldLock>,
-    },
-    Session {
-        client: ClientId,
-        state: Option<SessionState>,
-    },
-    /// Also forgets the session's outcomes below `settled`.
-    Outcome {
-        client: ClientId,
-        sequence: u64,
-        settled: u64,
-        outcome: Outcome,
-    },
-    Garbage {
-        number: u64,
-        garbage: Option<Garbage>,
-    },
+    Reservation { inode: InodeId, start: u64, reservation: Option<(u64, ClientId)> },
+    /// All of an inode's advisory locks.
+    Locks { inode: InodeId, locks: Vec<HeldLock> },
+    /// A session's state. Ending a session also forgets its outcomes.
+    Session { client: ClientId, state: Option<SessionState> },
+    /// A call's outcome. Also forgets the session's outcomes below `oldest_in_flight`.
+    Outcome { client: ClientId, sequence: u64, oldest_in_flight: u64, outcome: Outcome },
+    /// A numbered record of chunks that wait to be deleted.
+    Garbage { number: u64, garbage: Option<Garbage> },
+    /// The volume's quota.
     Quota(Quota),
-    /// Writers may keep appends that have their places, and those with serials `from` here on may yet be written.
-    Appending {
-        inode: InodeId,
-        from: Option<Serial>,
-    },
+    /// Marks a file whose writers may have pending appends. Those with serials of `from` or more may yet be
+    /// written.
+    Appending { inode: InodeId, from: Option<Serial> },
+    /// Sets `Tree::spared_below`. Zero finishes a restore.
     SparedBelow(u64),
     /// Until the file's write epoch ends, its shared writers may overwrite anything below this offset.
-    Overwritable {
-        inode: InodeId,
-        below: u64,
-    },
-    Proposal {
-        inode: InodeId,
-        proposal: Option<Proposal>,
-    },
+    Overwritable { inode: InodeId, below: u64 },
+    /// A small file's commit, recorded ahead of its data.
+    Proposal { inode: InodeId, proposal: Option<Proposal> },
     /// The end of the range lease that begins at the chunk index `start`, and who has it.
-    RangeLease {
-        inode: InodeId,
-        start: u64,
-        lease: Option<(u64, ClientId)>,
-    },
+    RangeLease { inode: InodeId, start: u64, lease: Option<(u64, ClientId)> },
 }

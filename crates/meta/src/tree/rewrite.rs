@@ -1,4 +1,4 @@
-//! Restates a tree as changes, a few at a time, while it goes on changing.
+//! Writes out a whole tree as changes, a few at a time, while it goes on changing.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, Inode, Inodes, Tree};
 
-/// One pass over a tree. Whatever exists for the whole of the pass is restated once; the rest is covered
-/// by the changes that make or remove it.
+/// One pass over a tree. Whatever exists for the whole of the pass is written once; the rest is covered by
+/// the changes that make or remove it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rewrite {
     begun: bool,
@@ -37,7 +37,7 @@ impl Rewrite {
         } else if let Some(((inode, name), value)) = self.xattrs.advance(&tree.xattrs) {
             Change::Xattr { inode, name, value: Some(value.clone()) }
         } else if let Some(((client, sequence), &outcome)) = self.outcomes.advance(&tree.outcomes) {
-            Change::Outcome { client, sequence, settled: 0, outcome }
+            Change::Outcome { client, sequence, oldest_in_flight: 0, outcome }
         } else if let Some((number, garbage)) = self.garbage.advance(&tree.garbage) {
             Change::Garbage { number, garbage: Some(garbage.clone()) }
         } else {
@@ -47,7 +47,7 @@ impl Rewrite {
     }
 }
 
-/// A replayed layout is always a subset of the true one, so an empty layout needs no restating.
+/// A replayed layout is always a subset of the true one, so an empty layout need not be written.
 fn whole_layout(inode: InodeId, layout: &Layout) -> Option<Change> {
     (!layout.is_empty()).then(|| Change::Layout { inode, unbound: 0..u64::MAX, bound: layout.clone() })
 }

@@ -1,4 +1,5 @@
-//! Answers operators' questions about files. A search goes a page at a time, so that the volume goes on serving.
+//! Answers operators' questions about files. A search goes a page at a time, so that the volume goes on
+//! serving.
 
 use std::collections::BTreeSet;
 

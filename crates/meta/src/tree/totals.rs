@@ -14,6 +14,7 @@ const CHAIN_BYTES: u64 = 3;
 const ENTRY_BYTES: u64 = 14;
 const XATTR_BYTES: u64 = 16;
 
+/// The sums for a whole tree, or for one of its rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub allocated_bytes: u64,

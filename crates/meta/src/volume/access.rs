@@ -1,12 +1,14 @@
 //! What clients with limited credentials may do. In a volume that it may not write, a client is a *guest*.
 //!
-//! A guest that may read the volume gets the calls that change nothing. Any other sees only the *passage*: the root,
+//! A guest that may read the volume gets the calls that change nothing. Any other guest sees only the root,
 //! and the directories on the way to the grafts that it may read. So a path means the same on every host.
 //!
 //! Invariants:
-//! - A guest cannot speak for a writer, whatever it knows: their sessions' identities differ in the top bit.
-//! - A guest has no lock, and cannot keep a right that is wanted for longer than two leases. It is not trusted to
-//!   answer recalls, so while it owes one for too long its lease is not renewed, and it expires like a dead host.
+//! - A guest cannot impersonate a writer, even if it knows the writer's client ID: their IDs differ in the
+//!   top bit.
+//! - A guest cannot take a lock, and cannot keep a recalled lease for longer than two session leases. It is
+//!   not trusted to answer recalls: while an answer is overdue its session is not renewed, and expires like a
+//!   dead host's.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use super::namespace::entry;
 use super::{LEASE_EXPIRES_AFTER, Ticket, Time, Volume};
 use crate::tree::Link;
 
+/// How long a guest may take to answer a recall before its session is no longer renewed.
 pub const GUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const GUEST_BIT: u64 = 1 << 63;
 
@@ -27,7 +30,7 @@ pub fn is_guest(client: ClientId) -> bool {
 }
 
 /// The entries that may be seen, by directory and cookie.
-type Passage<'tree> = BTreeMap<(InodeId, u64), &'tree Link>;
+type VisibleEntries<'tree> = BTreeMap<(InodeId, u64), &'tree Link>;
 
 impl Volume {
     /// As [`Self::request`], from a client whose credentials have this scope.
@@ -43,31 +46,34 @@ impl Volume {
         client
             .into_iter()
             .for_each(|client| client.0 = client.0 & !GUEST_BIT | if may_write { 0 } else { GUEST_BIT });
-        match if may_write { Ok(None) } else { self.screen(scope, &mut request) } {
+        match if may_write { Ok(None) } else { self.filter_guest_request(scope, &mut request) } {
             Ok(None) => self.request(ticket, request, now),
             Ok(Some(reply)) => self.reply_when_durable(ticket, Ok(reply)),
             Err(error) => self.reply_when_durable(ticket, Err(error)),
         }
     }
 
-    /// Refuses a guest's request, answers it, or with `None` lets it through. Whatever is not named here is refused.
-    fn screen(&self, scope: &Scope, request: &mut Request) -> Result<Option<Reply>, Error> {
+    /// Refuses a guest's request, answers it, or with `None` lets it through. Whatever is not named here is
+    /// refused.
+    fn filter_guest_request(&self, scope: &Scope, request: &mut Request) -> Result<Option<Reply>, Error> {
         let may_read = scope.may_read(self.settings.volume);
         match request {
-            Request::Join(join) if join.appends.is_empty() => self.check_owes_nothing(join.client),
-            Request::Poll(poll) => self.check_owes_nothing(poll.client),
+            Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
+            Request::Poll(poll) => self.check_not_overdue(poll.client),
             Request::Usage | Request::FilesOnChains { .. } if may_read => Ok(()),
             Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
             Request::Call(call) if may_read => check_only_reads(&call.operation),
-            Request::Call(call) => return self.screen_passer(scope, &mut call.operation),
+            Request::Call(call) => return self.filter_traversal(scope, &mut call.operation),
             _ => Err(Error::Forbidden),
         }
         .map(|()| None)
     }
 
-    fn screen_passer(&self, scope: &Scope, operation: &mut Operation) -> Result<Option<Reply>, Error> {
-        let passage = self.passage(scope);
-        let within = |directory| passage.range((directory, 0)..=(directory, u64::MAX));
+    /// As [`Self::filter_guest_request`], for a guest that may only pass through this volume on the way to a
+    /// graft.
+    fn filter_traversal(&self, scope: &Scope, operation: &mut Operation) -> Result<Option<Reply>, Error> {
+        let visible_entries = self.visible_entries(scope);
+        let within = |directory| visible_entries.range((directory, 0)..=(directory, u64::MAX));
         let may_look_up = |parent, name: &[u8]| {
             within(parent).any(|(_, link)| matches!(name, b"." | b"..") || *link.name == *name)
         };
@@ -98,7 +104,7 @@ impl Volume {
         if is_allowed { Ok(None) } else { Err(Error::Forbidden) }
     }
 
-    fn passage(&self, scope: &Scope) -> Passage<'_> {
+    fn visible_entries(&self, scope: &Scope) -> VisibleEntries<'_> {
         let above = |&((directory, _), _): &((InodeId, u64), &Link)| {
             let (parent, name) = self.tree.inode(directory).ok()?.record.position()?;
             self.tree.find(parent, name).map(|(cookie, link)| ((parent, cookie), link))
@@ -108,8 +114,8 @@ impl Volume {
         open.flat_map(|graft| std::iter::successors(Some(graft), above)).collect()
     }
 
-    /// After a failover, a session owes the list of what it holds.
-    fn check_owes_nothing(&self, client: ClientId) -> Result<(), Error> {
+    /// Refuses a guest that is late in answering a recall, or in claiming its holds after a failover.
+    fn check_not_overdue(&self, client: ClientId) -> Result<(), Error> {
         let mut recalls =
             self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
         let is_late = recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT)

@@ -1,20 +1,25 @@
 //! Appends to a shared file, which the leader puts in order at once and writes afterwards.
 //!
-//! An append tells its caller nothing, not even where it went. So it may return as soon as it has its place in
-//! the file's *backlog*, provided that nobody sees the file without it, and that only the loss of its writer's
-//! host can lose it. The writer therefore keeps its record until it is durable, and hands it to the next leader.
-//! A large record takes its turn in the same backlog, but [its writer writes it](super::direct_appends).
+//! An append does not tell its caller its offset. So it may return as soon as it has its place in the file's
+//! *backlog*, on two conditions: nobody sees the file without the record, and only the loss of the writer's
+//! host can lose it. The writer therefore keeps its record until it is durable, and hands it to a new leader
+//! after a failover. A large record is ordered in the same backlog, but [its writer writes
+//! it](super::direct_appends).
 //!
 //! Invariants:
-//! - Records are written in the order of their serials, each together with its call's outcome, and so once.
-//! - No size or layout is told, and nothing else moves the end, before the records that came earlier are written.
+//! - Records are written in the order of their serials, and each is published together with its call's
+//!   outcome, so none is published twice.
+//! - No size or layout is reported, and nothing else changes the size, before the records that came earlier
+//!   are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
-//! - Nor is one acknowledged early while the file ends in a chunk that may be overwritten. An overwrite goes
-//!   straight to the chain and would get there first, and a reader takes what a chunk holds for one moment's state.
-//! - For the same reason, the size of such a file is not told while an earlier write may be in that chunk unpublished.
-//! - A record that others have gone on without is never written, nor are its writer's later ones. The mark says
-//!   from which serial on one may be.
+//! - A record is not acknowledged early while the file ends in a chunk that may be overwritten. A later
+//!   overwrite goes straight to the chain and would arrive first, so a reader could see the overwrite without
+//!   the earlier append.
+//! - For the same reason, the size of such a file is not reported while an earlier write may be in that chunk
+//!   unpublished.
+//! - Once the file has gone on without a record, neither that record nor its writer's later records are ever
+//!   written. The file's entry in `Tree::appending` has the lowest serial that may still be written.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
@@ -29,17 +34,19 @@ use catena_wire::meta::{
 use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::waiters::Waiter;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Loss, Outcome, WriteEpoch};
 
 const BATCH_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_BYTES: usize = 2 * BATCH_BYTES;
-/// Past this much in all, each file gets one record at a time, so that those which are stuck keep out no other.
+/// Above this total, each file's backlog takes only one record at a time, so that stuck files cannot keep
+/// others out.
 const BUSY_BYTES: usize = 256 << 20;
 const MAX_ALL_BACKLOGS_BYTES: usize = 1 << 30;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 128;
 
+/// One file's appends that have been ordered but not yet published.
 #[derive(Debug, Default)]
 pub struct Backlog {
     /// In order, once complete. The first few may be in the file's job.
@@ -47,6 +54,7 @@ pub struct Backlog {
     cost_bytes: usize,
     /// Writers may hold records that an earlier leader acknowledged.
     is_incomplete: bool,
+    /// The group that marks the file in `Tree::appending`.
     marked: Gate,
     /// The first serial of each batch that has left `records`, while its outcomes may not be durable.
     committing: VecDeque<(Gate, Serial)>,
@@ -60,8 +68,8 @@ pub(super) struct Record {
     sequence: u64,
     serial: Serial,
     bytes: Bytes,
-    /// Its call may have returned already.
-    is_promised: bool,
+    /// The append may have returned to the application already.
+    is_acknowledged: bool,
     /// Set, and `bytes` empty, if its writer writes it.
     direct_length: Option<u64>,
 }
@@ -144,10 +152,11 @@ impl Volume {
         }
     }
 
-    /// Takes a record that a joining client was told had its place. A client's records come in their order.
+    /// Takes a record that an earlier leader acknowledged to a joining client. A client sends its records in
+    /// order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: PendingAppend) {
         let PendingAppend { inode, sequence, serial, bytes, direct_length } = unwritten;
-        let record = Record { client, sequence, serial, bytes, is_promised: true, direct_length };
+        let record = Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length };
         let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode]
             && !self.session(client).lost_appends.contains_key(&inode)
@@ -163,12 +172,13 @@ impl Volume {
         }
     }
 
-    /// Answered from its outcome, once the record is written.
-    pub(super) fn append(&mut self, waiter: &Waiter, inode: InodeId, bytes: &Bytes) -> Halt {
+    /// Orders a record, and parks the call. It is answered from its outcome once the record is written.
+    pub(super) fn append(&mut self, waiter: &Waiter, inode: InodeId, bytes: &Bytes) -> AttemptError {
         self.order(waiter, inode, bytes, None).expect_err("only an order is answered early")
     }
 
-    /// Gives the record its place. A retry is not told the place again, as it may have missed a join.
+    /// Gives the record its place. A retry waits until the record is written, because the client may have
+    /// missed a join.
     pub(super) fn order(
         &mut self,
         waiter: &Waiter,
@@ -178,7 +188,7 @@ impl Volume {
     ) -> Attempt<Reply> {
         let Waiter { client, sequence, .. } = *waiter;
         if self.session(client).backlogged.contains(&sequence) {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         self.check_none_lost(client, inode, oldest)?;
         if bytes.len() > MAX_APPEND_BYTES {
@@ -186,13 +196,13 @@ impl Volume {
         }
         self.admit_append(client, inode, bytes.len() as u64)?;
         let serial = self.next_record_serial(inode);
-        let is_promised = matches!(waiter.operation, Operation::OrderAppend { .. })
+        let is_acknowledged = matches!(waiter.operation, Operation::OrderAppend { .. })
             && !self.tree.is_end_overwritable(inode);
         let bytes = bytes.clone();
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, direct_length: None });
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_acknowledged, direct_length: None });
         self.backlogs.schedule(inode);
-        if !is_promised {
-            return Err(Halt::Wait(inode));
+        if !is_acknowledged {
+            return Err(AttemptError::Wait(inode));
         }
         Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
     }
@@ -209,7 +219,7 @@ impl Volume {
         self.check_none_lost(client, inode, oldest)?;
         self.admit_append(client, inode, length)?;
         let (serial, bytes, direct_length) = (self.next_record_serial(inode), Bytes::new(), Some(length));
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised: true, direct_length });
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length });
         Ok(Ordered { serial, durable_below: self.durable_below(inode) })
     }
 
@@ -242,8 +252,9 @@ impl Volume {
         self.await_appends(inode, Serial(u64::MAX))
     }
 
-    /// Succeeds once the size covers all that was in the file's last chunk by `serial`, as far as anyone could tell.
-    /// A reader that has seen a write there, but not the overwrite after it, has put that write in the past.
+    /// Succeeds once the size covers every write that a reader could have seen in the file's last chunk by
+    /// `serial`. A reader that has seen such a write, but not a later overwrite, knows that the write has
+    /// taken effect.
     pub(super) fn await_end(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         self.await_appends(inode, serial)?;
         if !self.tree.is_end_overwritable(inode) {
@@ -251,7 +262,7 @@ impl Volume {
         }
         let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
         if first.is_some_and(|first| first.serial <= serial) {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         let rest_of_chunk = self.tree.inodes[&inode].record.size..self.tree.overwritable[&inode];
         self.await_reservations(inode, rest_of_chunk).map_err(|_| self.waiters.block(inode))
@@ -270,12 +281,16 @@ impl Volume {
         }
     }
 
-    /// Succeeds once the file holds every record that had been promised its place by `serial`.
+    /// Succeeds once the file holds every record that had been acknowledged by `serial`.
     pub(super) fn await_appends(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         self.complete_backlog(inode)?;
         let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
-        let first = records.find(|record| record.is_promised);
-        if first.is_some_and(|first| first.serial <= serial) { Err(Halt::Wait(inode)) } else { Ok(()) }
+        let first = records.find(|record| record.is_acknowledged);
+        if first.is_some_and(|first| first.serial <= serial) {
+            Err(AttemptError::Wait(inode))
+        } else {
+            Ok(())
+        }
     }
 
     /// Succeeds once no record is left to write, and keeps new ones out until then.
@@ -287,8 +302,9 @@ impl Volume {
         }
     }
 
-    /// A backlog came before every call that waits on its file. If it needs a repair, they must not take again
-    /// the leases that have just been given up for that.
+    /// Starts any repair that the backlog needs, before the file's waiting calls are attempted. The backlog
+    /// is older than those calls, and they must not take back the leases that were just released for the
+    /// repair.
     pub(super) fn prepare_for_backlog(&mut self, inode: InodeId) {
         if self.is_due(inode) {
             let _ = self.begin_sequencing(inode);
@@ -323,26 +339,27 @@ impl Volume {
                 let records = batch.map(|record| record.bytes.clone()).collect();
                 self.start_write(inode, records, Default::default());
             }
-            Err(Halt::Fail(error)) => self.lose_backlog(inode, error),
-            Err(Halt::Wait(_)) => {}
+            Err(AttemptError::Fail(error)) => self.lose_backlog(inode, error),
+            Err(AttemptError::Wait(_)) => {}
         }
     }
 
     /// The first `count` records are on their chains.
     pub(super) fn publish_batch(&mut self, inode: InodeId, count: usize) {
         let mut offset = self.tree.inodes[&inode].record.size;
-        self.conclude_batch(inode, count, |volume, record| {
-            volume.conclude(record.client, record.sequence, Outcome::Appended { offset });
+        self.finish_batch(inode, count, |volume, record| {
+            volume.record_outcome(record.client, record.sequence, Outcome::Appended { offset });
             offset += record.bytes.len() as u64;
         });
         self.grow(inode, offset);
     }
 
-    /// All of it, so that no record is written after one of its writer's that was not.
+    /// Fails the whole backlog, so that no record is written after an earlier record of the same writer was
+    /// lost.
     pub(super) fn lose_backlog(&mut self, inode: InodeId, error: Error) {
         let loss = if error == Error::NoSpace { Loss::NoSpace } else { Loss::Damaged };
         let count = self.backlogs[&inode].records.len();
-        self.conclude_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
+        self.finish_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
     }
 
     /// Drops one writer's records, of which there must be one. The others keep their order, and move up.
@@ -350,7 +367,7 @@ impl Volume {
         let records = &mut self.backlogs.get_mut(&inode).expect("a file with records is marked").records;
         records.make_contiguous().sort_by_key(|record| record.client != client);
         let count = records.partition_point(|record| record.client == client);
-        self.conclude_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
+        self.finish_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
     }
 
     /// Tries again what could not be written, and takes the mark off files that are no longer appended to.
@@ -366,43 +383,44 @@ impl Volume {
             if self.backlogs.is_pending(inode) {
                 self.backlogs.schedule(inode);
             } else if is_durable && self.now.moment - backlog.last_used >= SHARED_IDLE {
-                self.unmark(inode);
+                self.clear_appending(inode);
             }
         }
     }
 
-    pub(super) fn unmark(&mut self, inode: InodeId) {
+    pub(super) fn clear_appending(&mut self, inode: InodeId) {
         if self.backlogs.files.remove(&inode).is_some() {
             self.change(Change::Appending { inode, from: None });
         }
     }
 
-    /// Marks the file if this is its first record.
+    /// Allocates a record's serial, and marks the file as appended to if it is not marked yet.
     fn next_record_serial(&mut self, inode: InodeId) -> Serial {
         let serial = self.next_serial();
         if !self.backlogs.files.contains_key(&inode) {
-            self.mark(inode, serial);
+            self.mark_appending(inode, serial);
         }
         serial
     }
 
-    fn mark(&mut self, inode: InodeId, from: Serial) {
+    fn mark_appending(&mut self, inode: InodeId, from: Serial) {
         self.change(Change::Appending { inode, from: Some(from) });
         self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
     }
 
-    /// Done only when the file is wanted, since a writer that has expired loses its records by it.
+    /// Declares an inherited backlog complete, once every live session has joined. An expired writer loses
+    /// its records by this, so it is put off until a call needs the file or no session is missing.
     pub(super) fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
         let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
             return Ok(());
         };
         if self.sessions.is_any_unreclaimed() {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         backlog.is_incomplete = false;
         backlog.records.make_contiguous().sort_by_key(|record| record.serial);
         let from = self.first_unwritten(inode);
-        self.mark(inode, from);
+        self.mark_appending(inode, from);
         self.backlogs.schedule(inode);
         Ok(())
     }
@@ -414,15 +432,15 @@ impl Volume {
         if end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
         }
-        self.check_room_to_grow(inode, &(size..end))?;
-        self.contention.note_shared_use(inode, client, self.now.moment);
+        self.check_quota_to_grow(inode, &(size..end))?;
+        self.contention.record_shared_use(inode, client, self.now.moment);
         self.complete_backlog(inode)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
         if self.waiters.is_blocked(inode)
             || cost_bytes >= MAX_BACKLOG_BYTES
             || self.backlogs.cost_bytes >= max_all_bytes
         {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         self.begin_sequencing(inode)
     }
@@ -452,17 +470,17 @@ impl Volume {
         backlog.records.push_back(record);
     }
 
-    pub(super) fn conclude_batch(
+    pub(super) fn finish_batch(
         &mut self,
         inode: InodeId,
         count: usize,
-        mut conclude: impl FnMut(&mut Self, &Record),
+        mut finish: impl FnMut(&mut Self, &Record),
     ) {
         let backlog = self.backlogs.get_mut(&inode).expect("a file with records is marked");
         let batch = Vec::from_iter(backlog.records.drain(..count));
         for record in &batch {
             self.uncount(inode, record);
-            conclude(self, record);
+            finish(self, record);
         }
         let from = Some(self.first_unwritten(inode));
         self.change(Change::Appending { inode, from });
@@ -484,7 +502,7 @@ impl Volume {
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         let Record { client, sequence, serial, .. } = *record;
-        self.conclude(client, sequence, Outcome::Lost(loss));
+        self.record_outcome(client, sequence, Outcome::Lost(loss));
         if let Some(session) = self.sessions.get_mut(&client) {
             let latest = session.lost_appends.entry(inode).or_insert(LostAppend { sequence, serial, loss });
             *latest = LostAppend {

@@ -36,7 +36,7 @@ impl Volume {
             if size <= self.tree.file(inode)?.record.size && changes.only_grow {
                 changes.size = None;
             }
-            self.check_room_to_grow(inode, &(size..size))?;
+            self.check_quota_to_grow(inode, &(size..size))?;
         }
         let AttributeChanges { permissions, uid, gid, size, accessed, modified, .. } = changes;
         let contents = size.is_some() || modified.is_some();
@@ -77,7 +77,7 @@ impl Volume {
         match (how, self.tree.xattrs.contains_key(&(inode, name.to_vec()))) {
             (XattrMode::Create, true) => return Err(Error::Exists.into()),
             (XattrMode::Replace, false) => return Err(Error::NoXattr.into()),
-            _ => value.map_or(Ok(()), |value| self.check_room_for_xattr(inode, name, value))?,
+            _ => value.map_or(Ok(()), |value| self.check_may_add_xattr(inode, name, value))?,
         }
         self.recall(inode, &[Right::Names], None)?;
         self.change(Change::Xattr { inode, name: name.to_vec(), value: value.cloned() });
@@ -86,7 +86,7 @@ impl Volume {
         Ok(())
     }
 
-    fn check_room_for_xattr(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Attempt {
+    fn check_may_add_xattr(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Attempt {
         if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(&0) {
             return Err(Error::Invalid.into());
         }
@@ -97,6 +97,6 @@ impl Volume {
         let fits = value.len() <= MAX_XATTR_VALUE_BYTES
             && names <= MAX_XATTR_NAMES_BYTES
             && values <= MAX_XATTR_TOTAL_BYTES;
-        if fits { self.check_room_for_records() } else { Err(Error::NoSpace.into()) }
+        if fits { self.check_may_add_records() } else { Err(Error::NoSpace.into()) }
     }
 }

@@ -1,4 +1,5 @@
-//! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
+//! The life of a call: it is admitted once, attempted until it succeeds or fails, and answered from its
+//! stored outcome.
 
 use catena_types::{ClientId, Epoch, InodeId};
 use catena_wire::meta::{
@@ -6,31 +7,30 @@ use catena_wire::meta::{
     Want,
 };
 
-use super::grants::Asker;
+use super::grants::CallContext;
 use super::journal::Gate;
 use super::waiters::Waiter;
-use super::{Attempt, Halt, Output, Ticket, Volume};
+use super::{Attempt, AttemptError, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
 
-/// Only calls that have to wait count against this, and they leave the client's connection room for the rest.
-/// Otherwise the commit or the unlock that they are waiting for could be stuck behind them.
+/// The most calls of one session that may wait. The rest of its connection's capacity stays free, or the
+/// commit or the unlock that those calls wait for could be stuck behind them.
 pub const MAX_WAITING_CALLS: usize = catena_wire::MAX_CALLS / 2;
-/// Calls are turned away while this much waits for the store.
+/// Calls are refused as busy while this many bytes of changes wait for the store.
 const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
 
 impl Volume {
     pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
-        let Call { client, join_serial: joined, sequence, oldest_in_flight: settled, releases, operation } =
-            call;
-        if let Err(error) = self.admit(client, joined) {
+        let Call { client, join_serial, sequence, oldest_in_flight, releases, operation } = call;
+        if let Err(error) = self.admit(client, join_serial) {
             return self.reply_when_durable(ticket, Err(error));
         }
         releases.into_iter().for_each(|release| self.release(client, release));
         let busy = self.journal.open_bytes() > MAX_OPEN_GROUP_BYTES;
         let session = self.session(client);
-        session.settle(settled);
+        session.forget_calls_below(oldest_in_flight);
         match operation {
-            // These unblock others, so they are never turned away.
+            // These unblock others, so they are never refused.
             Operation::Release => self.reply(ticket, Ok(Reply::Done)),
             Operation::ReportSize { inode, query, size_and_time: status } => {
                 self.report(client, inode, query, status);
@@ -55,18 +55,23 @@ impl Volume {
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
         let may_wait = may_wait && self.waiters.has_room_for(&waiter);
-        match self.resume(&waiter).map_err(|halt| self.await_room(halt, waiter.since)) {
+        match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
-            Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
+            Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
-            Err(Halt::Wait(inode)) => self.waiters.park(inode, waiter),
+            Err(AttemptError::Wait(inode)) => self.waiters.park(inode, waiter),
         }
     }
 
     /// Stores a call's outcome beside its effect.
-    pub(super) fn conclude(&mut self, client: ClientId, sequence: u64, outcome: Outcome) {
+    pub(super) fn record_outcome(&mut self, client: ClientId, sequence: u64, outcome: Outcome) {
         if let Some(session) = self.sessions.get(&client) {
-            self.change(Change::Outcome { client, sequence, settled: session.settled, outcome });
+            self.change(Change::Outcome {
+                client,
+                sequence,
+                oldest_in_flight: session.oldest_in_flight,
+                outcome,
+            });
         }
     }
 
@@ -123,14 +128,14 @@ impl Volume {
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
         let session = self.sessions.get(&waiter.client).ok_or(Error::SessionEnded)?;
         session.check(session.floor)?;
-        if waiter.sequence < session.settled {
+        if waiter.sequence < session.oldest_in_flight {
             return Err(Error::Invalid.into());
         }
         if let Some(&error) = session.failed.get(&waiter.sequence) {
             return Err(error.into());
         }
         match self.tree.outcomes.get(&(waiter.client, waiter.sequence)) {
-            Some(&outcome) => self.explain(waiter, outcome),
+            Some(&outcome) => self.reply_from_outcome(waiter, outcome),
             None => self.execute(waiter),
         }
     }
@@ -141,11 +146,11 @@ impl Volume {
         let outcome = match &waiter.operation {
             Operation::Release | Operation::ReportSize { .. } | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
-                return self.lookup(waiter.asker(), *parent, name, *want);
+                return self.lookup(waiter.context(), *parent, name, *want);
             }
             Operation::LookupWithPrefetch { parent, name, expected_cookie: expected, ahead, scan_cursor } => {
                 return self.lookup_with_prefetch(
-                    waiter.asker(),
+                    waiter.context(),
                     (*parent, name),
                     *expected,
                     *ahead,
@@ -153,10 +158,10 @@ impl Volume {
                 );
             }
             Operation::Acquire { inode, want } => {
-                return self.acquire(waiter.asker(), *inode, *want).map(reply);
+                return self.acquire(waiter.context(), *inode, *want).map(reply);
             }
             Operation::Locate { inode, bytes } => {
-                return self.locate(waiter.asker(), *inode, bytes).map(reply);
+                return self.locate(waiter.context(), *inode, bytes).map(reply);
             }
             Operation::List { directory, after, limit } => {
                 return Ok(self.tree.list(*directory, *after, *limit)?);
@@ -206,9 +211,9 @@ impl Volume {
             }
             Operation::RemoveXattr { inode, name } => self.remove_xattr(*inode, name).map(done),
             Operation::Propose { inode, proposal } => {
-                self.propose(client, *inode, *proposal).map(done).map_err(Halt::Fail)
+                self.propose(client, *inode, *proposal).map(done).map_err(AttemptError::Fail)
             }
-            Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(Halt::Fail),
+            Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(AttemptError::Fail),
             Operation::Reserve { inode, epoch, bytes } => self
                 .reserve(client, *inode, *epoch, bytes.clone())
                 .map(|extends| Outcome::Reserved { extends }),
@@ -219,7 +224,7 @@ impl Volume {
                 .lease_range(client, *inode, *epoch, needed.clone(), *ahead)
                 .map(|leased| Outcome::Leased { start: leased.start, end: leased.end }),
             Operation::Publish(publication) => {
-                self.publish(client, publication).map(done).map_err(Halt::Fail)
+                self.publish(client, publication).map(done).map_err(AttemptError::Fail)
             }
             Operation::Lock { inode, lock, wait } => {
                 self.lock(client, *inode, *lock, wait.then_some(waiter.since)).map(done)
@@ -227,36 +232,37 @@ impl Volume {
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.
         if outcome != (Outcome::Reserved { extends: false }) {
-            self.conclude(client, waiter.sequence, outcome);
+            self.record_outcome(client, waiter.sequence, outcome);
         }
-        self.explain(waiter, outcome)
+        self.reply_from_outcome(waiter, outcome)
     }
 
-    /// Makes the reply afresh from the present state, because a stored one would grant stale leases.
-    pub(super) fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
+    /// Builds the reply to a call that has taken effect. It uses the present state, because a stored reply
+    /// would grant stale leases.
+    pub(super) fn reply_from_outcome(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
             (Operation::Create { parent, name, inode: new }, Outcome::Created(inode)) => {
-                let mut info = self.new_entry(waiter.asker(), *parent, name, inode)?;
+                let mut info = self.new_entry(waiter.context(), *parent, name, inode)?;
                 if info.grant.is_none() {
-                    self.restate_ownership(waiter.client, &mut info);
+                    self.add_owner_grant(waiter.client, &mut info);
                 }
                 Ok(if new.renew_parent {
-                    self.with_parent(waiter.asker(), (*parent, name), info)
+                    self.with_parent(waiter.context(), (*parent, name), info)
                 } else {
                     reply(info)
                 })
             }
             (Operation::Link { inode, parent, name }, _) => {
-                self.new_entry(waiter.asker(), *parent, name, *inode).map(reply)
+                self.new_entry(waiter.context(), *parent, name, *inode).map(reply)
             }
             (Operation::Remove { parent, renew_parent: true, .. }, _) => {
-                Ok(self.acquire(waiter.asker(), *parent, Want::Name).map_or(Reply::Done, reply))
+                Ok(self.acquire(waiter.context(), *parent, Want::Name).map_or(Reply::Done, reply))
             }
             (Operation::SetAttributes { inode, .. }, _) => {
-                self.acquire(waiter.asker(), *inode, Want::Status).map(reply)
+                self.acquire(waiter.context(), *inode, Want::Status).map(reply)
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
-                // A writer that was fenced since must not learn of chunks on chains that were not.
+                // A writer that was fenced since must not learn of chunks on chains that have no fence.
                 self.check_still_shares(waiter.client, *inode, *epoch)?;
                 Ok(self.reserved(*inode, bytes, extends)?)
             }
@@ -284,12 +290,12 @@ impl Volume {
 
     fn new_entry(
         &mut self,
-        asker: Asker,
+        context: CallContext,
         parent: InodeId,
         name: &[u8],
         inode: InodeId,
     ) -> Attempt<InodeInfo> {
-        let mut info = self.acquire(asker, inode, Want::Name)?;
+        let mut info = self.acquire(context, inode, Want::Name)?;
         // By the time of a retry, the entry may have been renamed.
         info.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);
         Ok(info)

@@ -1,4 +1,5 @@
-//! Recent conflicts over each inode. They decide whether a file is shared, and for how long leases are withheld.
+//! Recent conflicts over each inode. They decide whether a file is shared, and for how long leases are
+//! withheld.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,19 +7,20 @@ use std::time::Duration;
 use catena_types::{ClientId, InodeId, Moment};
 
 /// How long a conflict is remembered.
-pub const CONTENTION: Duration = Duration::from_secs(2);
+pub const CONFLICT_WINDOW: Duration = Duration::from_secs(2);
 /// How long after a change an inode's leases are withheld, since they would only be recalled again.
-pub const WITHHOLD: Duration = Duration::from_secs(1);
-/// Every path through a directory costs a call while its lease is withheld. So that lasts only as long again as the
-/// directory has been busy, from this up to [`WITHHOLD`].
-const MIN_WITHHOLD_DIRECTORY: Duration = Duration::from_millis(50);
+pub const WITHHOLD_TIME: Duration = Duration::from_secs(1);
+/// Every path lookup through a directory costs a call while the directory's lease is withheld. So the lease
+/// is withheld only for as long as the directory has already been busy, between this and [`WITHHOLD_TIME`].
+const MIN_DIRECTORY_WITHHOLD_TIME: Duration = Duration::from_millis(50);
 
 /// An inode's recent history.
 #[derive(Clone, Copy, Debug, Default)]
 struct History {
     no_names_until: Moment,
     no_cache_until: Moment,
-    /// A directory's changes have met leases, or closely followed those that did, from here on.
+    /// When a directory became busy: since then its changes have needed recalls, or closely followed changes
+    /// that did.
     busy_since: Option<Moment>,
     conflicts: u8,
     conflicts_until: Moment,
@@ -31,7 +33,7 @@ impl History {
     }
 
     fn was_lately_busy(&self, now: Moment) -> bool {
-        self.busy_since.is_some() && now < self.no_cache_until + WITHHOLD
+        self.busy_since.is_some() && now < self.no_cache_until + WITHHOLD_TIME
     }
 
     fn is_contended(&self, now: Moment) -> bool {
@@ -40,7 +42,7 @@ impl History {
 
     fn conflict(&mut self, now: Moment) {
         self.conflicts = if now < self.conflicts_until { self.conflicts.saturating_add(1) } else { 1 };
-        self.conflicts_until = now + CONTENTION;
+        self.conflicts_until = now + CONFLICT_WINDOW;
     }
 }
 
@@ -52,18 +54,18 @@ pub struct Contention {
 
 impl Contention {
     pub fn withhold_names(&mut self, inode: InodeId, now: Moment) {
-        self.inodes.entry(inode).or_default().no_names_until = now + WITHHOLD;
+        self.inodes.entry(inode).or_default().no_names_until = now + WITHHOLD_TIME;
     }
 
     pub fn withhold_cache(&mut self, inode: InodeId, now: Moment) {
         let history = self.inodes.entry(inode).or_default();
-        history.busy_since.take_if(|_| now >= history.no_cache_until + MIN_WITHHOLD_DIRECTORY);
+        history.busy_since.take_if(|_| now >= history.no_cache_until + MIN_DIRECTORY_WITHHOLD_TIME);
         let since = *history.busy_since.get_or_insert(now);
-        history.no_cache_until = now + (now - since).clamp(MIN_WITHHOLD_DIRECTORY, WITHHOLD);
+        history.no_cache_until = now + (now - since).clamp(MIN_DIRECTORY_WITHHOLD_TIME, WITHHOLD_TIME);
     }
 
-    /// A shared file counts as contended for as long as its users take turns.
-    pub fn note_shared_use(&mut self, inode: InodeId, client: ClientId, now: Moment) {
+    /// A shared file counts as contended for as long as different clients keep using it.
+    pub fn record_shared_use(&mut self, inode: InodeId, client: ClientId, now: Moment) {
         let history = self.inodes.entry(inode).or_default();
         if history.last_user.replace(client) != Some(client) {
             history.conflict(now);

@@ -1,16 +1,18 @@
 //! Large appends to a shared file, whose bytes go straight from their writers to the chains.
 //!
-//! Such a *direct* record is ordered, kept by its writer and handed to a new leader like [any other](super::appends),
-//! except that meta learns only its length. The writer then asks for a *placement*: the record's offset, and the chains
-//! of its chunks. Writers fill their placements in parallel, and the leader grows the file over the records in order.
+//! Such a *direct* record is ordered, kept by its writer and handed to a new leader like [any
+//! other](super::appends), except that meta learns only its length. The writer then asks for a *placement*:
+//! the record's offset, and the chains of its chunks. Writers fill their placements in parallel, and the
+//! leader grows the file over the records in order.
 //!
-//! A writer that dies leaves no hole, because a placement is provisional. When the dead writer's record reaches the
-//! front of the backlog it is dropped, and the write epoch is tainted, which cancels every placement. The repair fences the
-//! writers and clears what lies past the size. The other records keep their order, and are placed and written again.
-//! A new leader does the same, so placements are not stored.
+//! A writer that dies leaves no hole, because a placement is provisional. When the dead writer's record
+//! reaches the front of the backlog it is dropped, and the write epoch is tainted, which cancels every
+//! placement. The repair fences the writers and clears what lies past the size. The other records keep their
+//! order, and are placed and written again. A new leader does the same, so placements are not stored.
 //!
 //! Invariants:
-//! - A file with placements is in a clean, sequenced write epoch, which was durable before any writer learned of one.
+//! - A file with placements is in a clean, sequenced write epoch, which was durable before any writer learned
+//!   of one.
 //! - A placement never moves: no record leaves the backlog unwritten while the file has placements.
 //! - The direct records that have placements come before those that do not.
 //! - A chunk is bound only when a record in it is published, so a bound chunk exists.
@@ -26,14 +28,16 @@ use catena_wire::meta::{
 
 use super::waiters::Waiter;
 use super::writing::indexes;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Loss, Outcome, Taint};
 
-/// For each file. These bound the wait of a `stat`, and the work that is repeated when a writer is lost.
-const MAX_RECORDS: usize = 1024;
-const MAX_BYTES: u64 = 1 << 30;
+/// Limits on each file's direct records. They bound the wait of a `stat`, and the work that is repeated when
+/// a writer is lost.
+const MAX_DIRECT_RECORDS: usize = 1024;
+const MAX_DIRECT_BYTES: u64 = 1 << 30;
 const MAX_STRIPE_CHAINS: usize = 1024;
-/// A file takes a new stripe after this many chunks, so that a large one spreads over the fleet in few runs.
+/// A file takes a new stripe after this many chunks, so that a large one spreads over the cluster in few
+/// runs.
 const MAX_STRIPE_CHUNKS: u64 = 4096;
 
 /// A writer, and the sequence number of the call that ordered its record.
@@ -83,7 +87,8 @@ impl DirectRecords {
         self.unplaced += 1;
     }
 
-    /// For a record that has left the backlog. No plan outlives the last placement, as the file may then be truncated.
+    /// For a record that has left the backlog. No plan outlives the last placement, as the file may then be
+    /// truncated.
     pub(super) fn remove(&mut self, key: Key) {
         let Some(DirectRecord { length, placed, .. }) = self.records.remove(&key) else { return };
         self.bytes -= length;
@@ -94,7 +99,7 @@ impl DirectRecords {
         }
     }
 
-    /// Returns whether there were any.
+    /// Returns whether any record had a placement.
     fn cancel_placements(&mut self) -> bool {
         self.records.values_mut().for_each(|record| record.placed = None);
         self.planned = Layout::default();
@@ -103,8 +108,8 @@ impl DirectRecords {
 }
 
 impl Volume {
-    /// Gives a direct record its place in the order. Unlike a small record's, a retry is told it again, since only
-    /// the writer can write the record.
+    /// Gives a direct record its place in the order. Unlike a small record's, a retry is told it again, since
+    /// only the writer can write the record.
     pub(super) fn order_direct(
         &mut self,
         waiter: &Waiter,
@@ -114,7 +119,8 @@ impl Volume {
     ) -> Attempt<Reply> {
         let key = (waiter.client, waiter.sequence);
         let direct = self.backlogs.get(&inode).map(|backlog| &backlog.direct);
-        let is_full = direct.is_some_and(|it| it.records.len() >= MAX_RECORDS || it.bytes >= MAX_BYTES);
+        let is_full =
+            direct.is_some_and(|it| it.records.len() >= MAX_DIRECT_RECORDS || it.bytes >= MAX_DIRECT_BYTES);
         let ordered = match direct.and_then(|direct| direct.records.get(&key)) {
             Some(record) => Ordered { serial: record.serial, durable_below: Serial(0) },
             None if !(1..=MAX_DIRECT_APPEND_BYTES).contains(&length)
@@ -122,7 +128,7 @@ impl Volume {
             {
                 return Err(Error::Invalid.into());
             }
-            None if is_full => return Err(Halt::Wait(inode)),
+            None if is_full => return Err(AttemptError::Wait(inode)),
             None => self.enqueue_direct(waiter, inode, length, oldest)?,
         };
         let may_return = !self.tree.is_end_overwritable(inode);
@@ -140,7 +146,7 @@ impl Volume {
     ) -> Attempt<Reply> {
         let key = (waiter.client, ordered_by);
         if let Some(&outcome) = self.tree.outcomes.get(&key) {
-            return self.explain(waiter, outcome);
+            return self.reply_from_outcome(waiter, outcome);
         } else if !(1..=MAX_STRIPE_CHAINS).contains(&offered.width()) {
             return Err(Error::Invalid.into());
         }
@@ -153,17 +159,18 @@ impl Volume {
                         filled == PlacementOutcome::Written { has_unhealthy_chain: true };
                     self.backlogs.schedule(inode);
                 }
-                return Err(Halt::Wait(inode));
+                return Err(AttemptError::Wait(inode));
             }
             (Some(_), _) => {}
             // If the file cannot be repaired, the whole backlog is lost, and this call is answered from that.
-            (None, _) => self.place_all(inode, offered).map_err(|_| Halt::Wait(inode))?,
+            (None, _) => self.place_all(inode, offered).map_err(|_| AttemptError::Wait(inode))?,
         }
         Ok(Reply::Placed(self.placement(inode, key)))
     }
 
-    /// Publishes the direct record at the front of the backlog if it is written, and cancels all placements if it will
-    /// not be. Returns whether the record has left the backlog. The file must have no job, which could bind its chunks.
+    /// Publishes the direct record at the front of the backlog if it is written, and cancels all placements
+    /// if it will not be. Returns whether the record has left the backlog. The file must have no job, which
+    /// could bind its chunks.
     pub(super) fn decide_direct(&mut self, inode: InodeId, key: Key) -> bool {
         let DirectRecord { length, placed, .. } = self.backlogs[&inode].direct.records[&key];
         let loss = match placed {
@@ -191,7 +198,8 @@ impl Volume {
         loss.inspect(|&loss| self.lose_records_of(inode, key.0, loss)).is_some()
     }
 
-    /// For a file that has been tainted, since its repair will clear whatever was written to them.
+    /// Cancels the placements of a file that has been tainted, since its repair will clear whatever was
+    /// written to them.
     pub(super) fn cancel_placements(&mut self, inode: InodeId) {
         if self.backlogs.get_mut(&inode).is_some_and(|backlog| backlog.direct.cancel_placements()) {
             self.cleanup.request_sweep(inode);
@@ -199,7 +207,8 @@ impl Volume {
         }
     }
 
-    /// A silent writer's appends may have returned, so they are kept for it until someone else wants the file.
+    /// A silent writer's appends may have returned, so they are kept for it until someone else wants the
+    /// file.
     fn is_writer_lost(&self, inode: InodeId, client: ClientId) -> bool {
         let is_wanted = || {
             let mut waiters = self.waiters.on(inode).into_iter().flatten();
@@ -222,7 +231,7 @@ impl Volume {
         }
         self.bind(inode, chunks);
         let outcome = Outcome::Appended { offset: range.start };
-        self.conclude_batch(inode, 1, |volume, _| volume.conclude(key.0, key.1, outcome));
+        self.finish_batch(inode, 1, |volume, _| volume.record_outcome(key.0, key.1, outcome));
         self.grow(inode, range.end);
         true
     }
@@ -252,7 +261,7 @@ impl Volume {
         if self.jobs.is_busy(inode)
             && direct.planned.place(first).or(self.tree.inodes[&inode].layout.place(first)).is_none()
         {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         for (key, range) in unplaced.into_iter().rev() {
             self.plan_chunks(inode, indexes(&range), offered);

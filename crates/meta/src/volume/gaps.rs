@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use catena_types::InodeId;
 
-/// Gaps are remembered for this many files. Forgetting one only makes an ambiguous write into it be refused.
+/// Gaps are remembered for this many files. If a file's gaps are forgotten, a write there that might be an
+/// append is refused.
 const MAX_FILES_WITH_GAPS: usize = 100_000;
 
 /// Where each file's last gap ends, for the files that have one.

@@ -1,7 +1,7 @@
 //! Deciding which inodes and chunks are no longer needed.
 //!
-//! A chunk is garbage once no layout names it and nobody can still publish its generation. Neither can
-//! ever be undone, so a verdict stays right however late it is carried out, and by whichever leader.
+//! A chunk is garbage once no layout refers to it and no writer can still publish its generation. Neither can
+//! be undone, so a decision to delete stays right however late it is carried out, and by whichever leader.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::tree::{Change, Garbage, Tree};
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_REAPED_PER_TICK: usize = 4096;
+const MAX_REMOVED_PER_TICK: usize = 4096;
 
 /// A position among the chunks that wait to be deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,9 +24,10 @@ pub struct GarbageCursor {
     index: u64,
 }
 
+/// One page of the chunks that wait to be deleted.
 #[derive(Debug, Default)]
 pub struct GarbagePage {
-    /// Each with the number of the record that lists it, in the order of those numbers.
+    /// The chunks in the order of their garbage records, each with its record's number.
     pub chunks: Vec<(u64, ChainId, ChunkId)>,
     /// `None` at the end.
     pub next: Option<GarbageCursor>,
@@ -36,7 +37,7 @@ pub struct GarbagePage {
 #[derive(Debug)]
 pub struct Cleanup {
     /// Unlinked inodes, each with the time at which its last hold ended.
-    doomed: VecDeque<(Moment, InodeId)>,
+    unused: VecDeque<(Moment, InodeId)>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
@@ -46,8 +47,8 @@ pub struct Cleanup {
 impl Cleanup {
     /// Queues every unlinked inode. One that turns out to be held is skipped when its time comes.
     pub fn new(tree: &Tree, now: Moment) -> Self {
-        let doomed = tree.orphans.iter().map(|&inode| (now, inode)).collect();
-        Self { doomed, reminded: now, needs_sweep: BTreeSet::new() }
+        let unused = tree.orphans.iter().map(|&inode| (now, inode)).collect();
+        Self { unused, reminded: now, needs_sweep: BTreeSet::new() }
     }
 
     pub fn request_sweep(&mut self, inode: InodeId) {
@@ -56,7 +57,8 @@ impl Cleanup {
 }
 
 impl Volume {
-    /// These may be deleted once a [`Self::barrier`] has passed.
+    /// Lists up to `limit` chunks that wait to be deleted. They may be deleted once a [`Self::barrier`] has
+    /// passed.
     pub fn garbage(&self, from: GarbageCursor, limit: usize) -> GarbagePage {
         let mut page = GarbagePage::default();
         for (&number, garbage) in self.tree.garbage.range(from.number..) {
@@ -71,7 +73,7 @@ impl Volume {
         page
     }
 
-    /// Takes those chunks of a page that are now deleted.
+    /// Removes chunks that have been deleted from the garbage records. `deleted` must be sorted.
     pub fn collected(&mut self, deleted: &[(u64, ChainId, ChunkId)]) {
         for deleted in deleted.chunk_by(|one, next| one.0 == next.0) {
             let number = deleted[0].0;
@@ -84,10 +86,11 @@ impl Volume {
     /// Whether a chunk that was found on a chain may be deleted, once a [`Self::barrier`] has passed.
     pub fn is_garbage(&self, chain: ChainId, chunk: ChunkId) -> bool {
         let ChunkId { inode, generation, index } = chunk;
-        // Nothing is known of what a later leader may have made. What a restore left out, the operator may want.
-        let judged =
+        // Higher inodes may be a later leader's. Lower inodes are from before an unfinished restore, and the
+        // operator may still want their chunks.
+        let known =
             [self.tree.spared_below, self.tree.next_number].map(|number| self.settings.volume.inode(number));
-        if !(judged[0]..judged[1]).contains(&inode) {
+        if !(known[0]..known[1]).contains(&inode) {
             return false;
         }
         if self.tree.inode(inode).is_err() {
@@ -102,7 +105,7 @@ impl Volume {
             && !self.tree.names_chunk(inode, index, Place { generation, chain })
     }
 
-    /// The files that are worth searching the chains for. One that is still written is kept for later.
+    /// Takes the files that need a sweep. A file that is still being written stays queued.
     pub fn take_files_to_sweep(&mut self) -> BTreeSet<InodeId> {
         let needs_sweep = std::mem::take(&mut self.cleanup.needs_sweep).into_iter();
         let quiet;
@@ -127,16 +130,17 @@ impl Volume {
                 self.tell_unlinked(inode, client);
             }
         }
-        self.doom_if_unused(inode);
+        self.queue_if_unused(inode);
     }
 
-    pub(super) fn doom_if_unused(&mut self, inode: InodeId) {
+    pub(super) fn queue_if_unused(&mut self, inode: InodeId) {
         if self.is_unused(inode) {
-            self.cleanup.doomed.push_back((self.now.moment, inode));
+            self.cleanup.unused.push_back((self.now.moment, inode));
         }
     }
 
-    /// A hold can outlive what its client knows of it, when the reply that made it was lost or overtaken.
+    /// Reminds the holders of unlinked inodes to release them. A client may not know of its hold, if the
+    /// reply that made the hold was lost or overtaken.
     pub(super) fn remind_of_orphans(&mut self) {
         if self.now.moment - self.cleanup.reminded < REMINDER_INTERVAL {
             return;
@@ -151,20 +155,20 @@ impl Volume {
     }
 
     /// Removes the unlinked inodes that nobody has held for a while.
-    pub(super) fn reap(&mut self) {
+    pub(super) fn remove_unused_inodes(&mut self) {
         // A session that has not come back may have any of them open.
         if self.sessions.is_any_unreclaimed() {
             return;
         }
         let now = self.now.moment;
-        for _ in 0..MAX_REAPED_PER_TICK {
+        for _ in 0..MAX_REMOVED_PER_TICK {
             let Some((_, inode)) =
-                self.cleanup.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE)
+                self.cleanup.unused.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE)
             else {
                 break;
             };
             if self.jobs.is_busy(inode) || self.backlogs.is_pending(inode) {
-                self.doom_if_unused(inode);
+                self.queue_if_unused(inode);
             } else if self.is_unused(inode) {
                 self.remove_inode(inode);
             }
@@ -186,7 +190,7 @@ impl Volume {
         if let Some(proposal) = self.drop_proposal(inode) {
             self.discard(inode, proposal.layout());
         }
-        self.unmark(inode);
+        self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
         self.gaps.remove(inode);
         self.change(Change::Inode { inode, record: None });

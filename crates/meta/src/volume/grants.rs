@@ -1,9 +1,9 @@
 //! Which lease a client gets.
 //!
-//! The first conflict over a file moves it from one host to the other. A second soon after makes it shared,
-//! as does a first that is over a slice. It stays so while different hosts keep using it.
-//! Then its shared leases are recalled, and whoever
-//! comes next caches or owns it again.
+//! The first conflict over a file moves its lease from one host to the other. A second conflict soon after
+//! makes the file shared, as does a first if the writer wants only a slice. The file stays shared while
+//! different hosts keep using it. After that its shared leases are recalled, and the next client may cache or
+//! own it again.
 
 use std::ops::Range;
 
@@ -16,32 +16,34 @@ use catena_wire::meta::{
 use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
 use super::writing::indexes;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Record, Taint};
 
 /// A layout with more runs is sent only to a client that asks to read or write.
 const MAX_UNASKED_RUNS: usize = 64;
 
+/// The client and the call that an inode's information is for.
 #[derive(Clone, Copy, Debug)]
-pub struct Asker {
+pub struct CallContext {
     pub client: ClientId,
+    /// The latest serial when the call arrived.
     pub arrived: Serial,
     /// The call changes nothing, so it may be answered from before changes that are not durable yet.
     pub reads_only: bool,
 }
 
 impl Volume {
-    pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
-        let client = asker.client;
+    pub(super) fn acquire(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
+        let client = context.client;
         self.tree.inode(inode)?;
         if matches!(want, Want::Status | Want::Read) {
-            self.await_end(inode, asker.arrived)?;
+            self.await_end(inode, context.arrived)?;
             self.decide_proposal(inode)?;
         }
         if want == Want::Status {
             self.recall_ranges_past_end(inode)?;
         }
-        let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
+        let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
             Want::Read | Want::Write | Want::WriteSlice | Want::Own => {
@@ -49,7 +51,7 @@ impl Volume {
             }
         };
         let mut info = self.grant(client, inode, mode);
-        if let Some(record) = self.durable_directory(inode).filter(|_| asker.reads_only) {
+        if let Some(record) = self.durable_directory(inode).filter(|_| context.reads_only) {
             info.attributes = self.attributes(inode, record);
         }
         if let Some((size, modified)) = status.filter(|(size, _)| *size >= info.attributes.size) {
@@ -61,17 +63,23 @@ impl Volume {
         Ok(info)
     }
 
-    /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within `bytes`.
-    pub(super) fn locate(&mut self, asker: Asker, inode: InodeId, bytes: &Range<u64>) -> Attempt<InodeInfo> {
+    /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within
+    /// `bytes`.
+    pub(super) fn locate(
+        &mut self,
+        context: CallContext,
+        inode: InodeId,
+        bytes: &Range<u64>,
+    ) -> Attempt<InodeInfo> {
         let past_end = bytes.end > self.tree.file(inode)?.record.size;
         let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
         let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
         self.recall_ranges(inode, holes).and(end)?;
-        self.acquire(asker, inode, Want::Read)
+        self.acquire(context, inode, Want::Read)
     }
 
-    /// For the reply to a create, which made its caller the owner.
-    pub(super) fn restate_ownership(&mut self, client: ClientId, info: &mut InodeInfo) {
+    /// Adds the owner's lease to the reply to a create that made its caller the owner.
+    pub(super) fn add_owner_grant(&mut self, client: ClientId, info: &mut InodeInfo) {
         let hold = self.leases.get(info.inode, client).copied().unwrap_or_default();
         if matches!(hold.mode, LeaseMode::Owned(_)) && !hold.mode_recalled {
             self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
@@ -105,7 +113,7 @@ impl Volume {
     }
 
     /// Lets files that are no longer contended go back to being cached or owned.
-    pub(super) fn drift(&mut self) {
+    pub(super) fn unshare_uncontended(&mut self) {
         let idle =
             |(&inode, &appended): (&InodeId, &Moment)| (inode, self.now.moment - appended >= SHARED_IDLE);
         for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
@@ -123,15 +131,15 @@ impl Volume {
                 let (first, second) = (live_writers.next(), live_writers.next());
                 drop(live_writers);
                 let alone = readers.is_none() && first.is_some() && second.is_none();
-                let deserted = readers.is_some() && first.is_none() && (writers.is_some() || !written);
-                if alone || deserted {
+                let writers_left = readers.is_some() && first.is_none() && (writers.is_some() || !written);
+                if alone || writers_left {
                     self.unshare(inode);
                 }
             }
         }
     }
 
-    /// Nobody waits for this, so it bars nobody.
+    /// Recalls the shared leases. No call waits for that, so the file is not blocked.
     fn unshare(&mut self, inode: InodeId) {
         let holders = |right| self.leases.holders_of(inode, right);
         for client in holders(Right::SharedRead).chain(holders(Right::SharedWrite)).collect::<Vec<_>>() {
@@ -143,14 +151,16 @@ impl Volume {
         }
     }
 
-    /// A lease on a busy directory would also make its answer wait for a commit that is slow.
+    /// Whether a `Cached` lease may be granted. On a busy directory, a lease would also make the reply wait
+    /// for the commit of other clients' changes.
     pub(super) fn may_cache(&self, inode: InodeId) -> bool {
         self.contention.may_cache(inode, self.now.moment, || self.journal.durable_record(inode).is_some())
     }
 
-    /// Only an answer to a query that was sent after the call arrived will do.
-    fn owners_status(&mut self, asker: Asker, inode: InodeId) -> Attempt<Option<(u64, Timestamp)>> {
-        let Some(owner) = self.leases.owner(inode).filter(|&owner| owner != asker.client) else {
+    /// Asks another client that owns the file for its size and modification time. Only the answer to a query
+    /// that was sent after the call arrived is recent enough.
+    fn owners_status(&mut self, context: CallContext, inode: InodeId) -> Attempt<Option<(u64, Timestamp)>> {
+        let Some(owner) = self.leases.owner(inode).filter(|&owner| owner != context.client) else {
             return Ok(None);
         };
         if self.tree.is_expired(owner) {
@@ -159,7 +169,7 @@ impl Volume {
             return Ok(None);
         }
         if let Some(report) =
-            self.leases.report.filter(|report| report.inode == inode && report.query > asker.arrived)
+            self.leases.report.filter(|report| report.inode == inode && report.query > context.arrived)
         {
             return Ok(report.status);
         }
@@ -168,10 +178,10 @@ impl Volume {
             self.edit_hold(inode, owner, |hold| hold.query = Some(serial));
             self.notify(owner, Gate::default(), Notice::QuerySize { inode, serial });
         }
-        Err(Halt::Wait(inode))
+        Err(AttemptError::Wait(inode))
     }
 
-    /// `Cached`, if that costs nobody anything.
+    /// Returns `Cached` if it can be granted without a recall or a wait, and is unlikely to be recalled soon.
     fn free_mode(&self, client: ClientId, inode: InodeId) -> Option<LeaseMode> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
@@ -197,12 +207,12 @@ impl Volume {
             LeaseMode::Owned(_) => true,
         };
         if hold.mode_recalled {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
         } else if self.waiters.is_blocked(inode) {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         } else if want == Want::Read {
             self.reading_mode(client, inode)?
         } else {
@@ -211,13 +221,13 @@ impl Volume {
         if matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_))
             && self.tree.is_being_written(inode)
         {
-            self.contention.note_shared_use(inode, client, self.now.moment);
+            self.contention.record_shared_use(inode, client, self.now.moment);
         }
         Ok(mode)
     }
 
     fn reading_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<LeaseMode> {
-        self.note_conflict(inode, client, &[Right::Owned]);
+        self.record_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
         let shared = self.tree.is_being_written(inode)
@@ -228,17 +238,17 @@ impl Volume {
     }
 
     fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
-        self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
+        self.record_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         if want == Want::WriteSlice
             && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.tree.is_expired(owner))
         {
             self.contention.record_conflict(inode, self.now.moment);
         }
-        let has_company =
+        let has_other_writers =
             self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.tree.is_expired(other));
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
-        let has_company = has_company || self.backlogs.has_records_of_others(inode, client);
-        if want != Want::Own && (has_company || self.contention.is_contended(inode, self.now.moment)) {
+        let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
+        if want != Want::Own && (has_other_writers || self.contention.is_contended(inode, self.now.moment)) {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(LeaseMode::SharedWrite(epoch));
@@ -249,7 +259,7 @@ impl Volume {
     }
 
     /// Counts a conflict once, though the call that meets it is attempted many times.
-    fn note_conflict(&mut self, inode: InodeId, client: ClientId, rights: &[Right]) {
+    fn record_conflict(&mut self, inode: InodeId, client: ClientId, rights: &[Right]) {
         let mut rivals = rights.iter().flat_map(|&right| self.leases.holders_of(inode, right));
         let fresh = |rival| self.leases.get(inode, rival).is_some_and(|hold| !hold.mode_recalled);
         let conflict = rivals.any(|rival| rival != client && fresh(rival));

@@ -11,6 +11,7 @@ use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
 /// The rights that a hold carries.
 pub type Rights = [Option<Right>; 2];
 
+/// Every client's holds, by inode.
 #[derive(Debug, Default)]
 pub struct Leases {
     /// Never iterated, so that the volume's behaviour does not depend on the hash.

@@ -1,7 +1,7 @@
 //! The chunk writes that the leader makes itself: binding holes, appending, and repairing.
 //!
 //! A file has one job at a time, and all the calls that arrive meanwhile share the next. A job starts only
-//! once the write epoch that licenses it is durable, so a later leader knows what may still be on its way.
+//! once its write epoch is durable, so a later leader knows that writes may still be in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,31 +12,37 @@ use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
 use super::writing::indexes;
-use super::{Attempt, Halt, Output, Time, Volume};
+use super::{Attempt, AttemptError, Output, Time, Volume};
 use crate::tree::{Change, Detail, Taint};
 
+/// Work on one file's chunks, which the volume's caller carries out on the chains.
 #[derive(Clone, Debug)]
 pub struct Job {
     pub inode: InodeId,
+    /// The epoch that the writes carry, or below which a repair fences writers.
     pub epoch: Epoch,
     pub work: Work,
 }
 
+/// What a [`Job`] does on the chains.
 #[derive(Clone, Debug)]
 pub enum Work {
-    /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist.
-    /// A chunk that `bound` lacks is created with the epoch as its generation, where it is `planned` if it is.
+    /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist. A
+    /// chunk that `bound` lacks is created with the epoch as its generation, where it is `planned` if it is.
     Write { offset: u64, records: Vec<Bytes>, holes: BTreeSet<u64>, bound: Layout, planned: Layout },
-    /// Fences the chains, then cuts the chunk at an index to a length. The result names that chunk unless it is absent.
+    /// Fences the chains, then truncates the chunk that `trim` gives by index, place and new length. The
+    /// result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
 }
 
-/// After any of these, some of the job's writes may have landed, or may yet.
+/// Why a job failed. In every case some of its writes may have landed, or may yet land.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobError {
-    /// Worth trying again.
+    /// A chain did not answer in time, or none was available. The job is worth trying again.
     Stalled,
+    /// A drive of one of the chains is full.
     NoSpace,
+    /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
     Damaged,
 }
 
@@ -56,11 +62,13 @@ pub struct Jobs {
     running: BTreeMap<InodeId, Running>,
     /// The holes that each file's next job is to bind.
     gathered: BTreeMap<InodeId, BTreeSet<u64>>,
-    /// Why a job has just failed. It is kept only while the calls that waited for the job are attempted again.
+    /// Why a job has just failed. It is kept only while the calls that waited for the job are attempted
+    /// again.
     failure: Option<(InodeId, Error)>,
 }
 
 impl Jobs {
+    /// Whether the file has a job that is running or about to start.
     pub fn is_busy(&self, inode: InodeId) -> bool {
         self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
     }
@@ -85,7 +93,7 @@ impl Jobs {
 }
 
 impl Volume {
-    /// Takes the chunks that a job created or found.
+    /// Takes the result of a file's job: the chunks that it created or found, or why it failed.
     pub fn finished(&mut self, inode: InodeId, result: Result<Layout, JobError>, now: Time) {
         self.now = now;
         let running = self.jobs.running.remove(&inode).expect("each job finishes once");
@@ -94,7 +102,7 @@ impl Volume {
         match (running, &result) {
             (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
-                self.conclude_proposal(inode, !found.is_empty());
+                self.finish_proposal(inode, !found.is_empty());
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
             }
             (Running::Repair, Err(_)) => {}
@@ -106,7 +114,9 @@ impl Volume {
         self.run();
     }
 
-    pub(super) fn gather_holes(&mut self, inode: InodeId, indexes: Range<u64>) -> Halt {
+    /// Adds the holes at `indexes` to the file's next job, and returns the reason for the call to park or
+    /// fail.
+    pub(super) fn gather_holes(&mut self, inode: InodeId, indexes: Range<u64>) -> AttemptError {
         if let Err(error) = self.jobs.last_failure(inode) {
             return error.into();
         }
@@ -117,7 +127,7 @@ impl Volume {
             );
             self.jobs.gathered.entry(inode).or_default().extend(holes);
         }
-        Halt::Wait(inode)
+        AttemptError::Wait(inode)
     }
 
     pub(super) fn start_gathered(&mut self) {
@@ -140,7 +150,8 @@ impl Volume {
         );
     }
 
-    /// Succeeds once the file's taint is below `intolerable`.
+    /// Succeeds once the file's taint is less than `intolerable`. Until then it recalls leases and starts a
+    /// repair job.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
         if intolerable == Taint::DirtyTail
             && self.tree.inodes[&inode].record.detail.as_deref() == Some(&Detail::Restored)
@@ -154,7 +165,7 @@ impl Volume {
         self.jobs.last_failure(inode)?;
         self.stop_writers(inode, None)?;
         let size = self.tree.inodes[&inode].record.size;
-        // Now, while nobody holds the layout: readers may come back before the job ends.
+        // Truncate now, while no client has the layout cached: readers may come back before the job ends.
         self.truncate(inode, size);
         let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
@@ -180,8 +191,8 @@ impl Volume {
     }
 
     fn start(&mut self, job: Job, running: Running) {
-        // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A trim
-        // destroys bytes, so the size that it trims to must be durable.
+        // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
+        // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
             Running::Write { .. } => self.journal.gate_of_write_epoch(job.inode),
             Running::Repair => self.journal.gate_of_inode(job.inode),

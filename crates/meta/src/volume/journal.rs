@@ -1,7 +1,8 @@
-//! Keeps answers back until what they depend on is durable.
+//! Holds back replies and jobs until the changes that they depend on are durable.
 //!
-//! Changes gather in the open group while the one before it is being committed. Groups are numbered from 1,
-//! and an output waits behind a [`Gate`]: the last group that it depends on.
+//! Changes collect in the open group while the group before it is being committed. Groups have consecutive
+//! numbers, starting at 1. Each output has a [`Gate`], the number of the last group that it depends on. The
+//! gate *passes* when that group is durable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,12 +12,13 @@ use super::Output;
 use crate::log::Group;
 use crate::tree::{Change, Record, Tree, digest};
 
+/// The group that must be durable before an output is released. The default waits for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gate(u64);
 
 /// What one uncommitted group affects.
 #[derive(Debug, Default)]
-struct Footprint {
+struct PendingGroup {
     /// Each inode's record from before the group.
     inodes: BTreeMap<InodeId, Option<Record>>,
     write_epochs: BTreeSet<InodeId>,
@@ -25,17 +27,18 @@ struct Footprint {
     held: Vec<Output>,
 }
 
+/// The changes that are not durable yet, and the outputs that wait for them.
 #[derive(Debug, Default)]
 pub struct Journal {
     committed: u64,
-    committing: Option<Footprint>,
-    open: Footprint,
+    committing: Option<PendingGroup>,
+    open: PendingGroup,
     group: Group,
     ready: Vec<Output>,
 }
 
 impl Journal {
-    /// `tree` does not have the change yet.
+    /// Adds a change to the open group. Call this before the change is applied to `tree`.
     pub fn record(&mut self, change: &Change, tree: &Tree) {
         self.group.push(change);
         match *change {
@@ -66,15 +69,15 @@ impl Journal {
     }
 
     pub fn gate_of_inode(&self, inode: InodeId) -> Gate {
-        self.gate_of(|footprint| footprint.inodes.contains_key(&inode))
+        self.gate_of(|pending| pending.inodes.contains_key(&inode))
     }
 
     pub fn gate_of_write_epoch(&self, inode: InodeId) -> Gate {
-        self.gate_of(|footprint| footprint.write_epochs.contains(&inode))
+        self.gate_of(|pending| pending.write_epochs.contains(&inode))
     }
 
     pub fn gate_of_absence(&self, directory: InodeId, name: &[u8]) -> Gate {
-        self.gate_of(|footprint| footprint.removed.contains(&digest(directory, name)))
+        self.gate_of(|pending| pending.removed.contains(&digest(directory, name)))
     }
 
     /// The last gate that has passed.
@@ -102,20 +105,20 @@ impl Journal {
     }
 
     pub fn commit(&mut self) {
-        let footprint = self.committing.take().expect("a group was sealed");
+        let pending = self.committing.take().expect("a group was sealed");
         self.committed += 1;
-        self.ready.extend(footprint.held);
+        self.ready.extend(pending.held);
     }
 
     pub fn take_ready(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.ready)
     }
 
-    fn gate_of(&self, affects: impl Fn(&Footprint) -> bool) -> Gate {
+    fn gate_of(&self, affects: impl Fn(&PendingGroup) -> bool) -> Gate {
         self.gate_where(affects(&self.open), affects)
     }
 
-    fn gate_where(&self, in_open: bool, affects: impl Fn(&Footprint) -> bool) -> Gate {
+    fn gate_where(&self, in_open: bool, affects: impl Fn(&PendingGroup) -> bool) -> Gate {
         if in_open {
             Gate(self.committed + 1 + u64::from(self.committing.is_some()))
         } else if self.committing.as_ref().is_some_and(affects) {

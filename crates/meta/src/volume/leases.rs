@@ -1,4 +1,4 @@
-//! Who holds what, and taking it back.
+//! Clients' holds on inodes, and the release and recall of the leases that they carry.
 //!
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
@@ -8,12 +8,13 @@ use catena_wire::meta::{DIRECTORY_LEASE, LeaseMode, Notice, Recall, Release, Ser
 use super::access::is_guest;
 use super::holders::Rights;
 use super::journal::Gate;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 
 /// Allows for a client whose clock runs slower than ours.
 pub const DIRECTORY_LEASE_WAIT: std::time::Duration =
     std::time::Duration::from_millis(DIRECTORY_LEASE.as_millis() as u64 * 21 / 20);
 
+/// One kind of lease, without its epoch. Conflicts and recalls are expressed in these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
     Names,
@@ -37,6 +38,7 @@ impl Right {
     }
 }
 
+/// The state of a hold's names lease.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Names {
     pub held: bool,
@@ -44,13 +46,14 @@ pub struct Names {
     pub recalled: bool,
 }
 
+/// The record that one client knows one inode, with the client's leases on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hold {
     pub names: Names,
     pub mode: LeaseMode,
     pub mode_granted: Serial,
     pub mode_recalled: bool,
-    /// The last node sent. A release that has not seen it cannot end the hold.
+    /// The serial of the last inode info sent. A release that has not seen that info cannot end the hold.
     pub described: Serial,
     /// When a directory's mode runs out.
     pub until: Moment,
@@ -100,7 +103,9 @@ impl Volume {
         }
     }
 
-    /// Not at every release: thousands may wait for thousands. The last holder may be a waiter itself.
+    /// Wakes the inode's waiters only if at most one holder of the right is left, or `client` is waiting
+    /// itself. Thousands of calls may wait for thousands of holders, so waking at every release would take
+    /// quadratic time. One holder may remain because that holder may be a waiter.
     fn wake_after_loss(&mut self, inode: InodeId, right: Right, client: ClientId) {
         if let Some(waiters) = self.waiters.on(inode)
             && (self.leases.holders_of(inode, right).nth(1).is_none()
@@ -143,7 +148,7 @@ impl Volume {
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
         self.leases.remove(inode, client);
         self.session(client).held.remove(&inode);
-        self.doom_if_unused(inode);
+        self.queue_if_unused(inode);
     }
 
     /// Succeeds once nobody holds any of `rights`, except that `spared` may keep `Cached`.
@@ -162,7 +167,7 @@ impl Volume {
             }
             clear &= right_clear;
         }
-        if clear { Ok(()) } else { Err(Halt::Wait(inode)) }
+        if clear { Ok(()) } else { Err(AttemptError::Wait(inode)) }
     }
 
     /// Returns whether the right is gone. Otherwise it has been recalled.

@@ -5,10 +5,11 @@ use std::time::Duration;
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Error, Lock, LockKind, Reply};
 
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, HeldLock};
 
-/// How long a call waits for a lock before it goes back to look for signals.
+/// How long a call waits for a lock. It then fails with `WouldBlock`, so that the client can check for
+/// signals and retry.
 pub const LOCK_WAIT: Duration = Duration::from_secs(1);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
 
@@ -71,7 +72,7 @@ impl Volume {
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
                 self.set_locks(inode, with_lock(self.tree.locks(inode), unlock));
             }
-            return Err(if may_wait { Halt::Wait(inode) } else { Error::WouldBlock.into() });
+            return Err(if may_wait { AttemptError::Wait(inode) } else { Error::WouldBlock.into() });
         }
         let locks = with_lock(self.tree.locks(inode), wanted);
         if locks.len() > MAX_LOCKS_PER_FILE {
@@ -83,7 +84,7 @@ impl Volume {
 
     pub(super) fn test_lock(&mut self, client: ClientId, inode: InodeId, lock: Lock) -> Result<Reply, Error> {
         let blocker = self.blocker(inode, HeldLock { client, lock })?;
-        // A process on another host has no number here.
+        // A process on another host has no PID that means anything to the caller.
         let shown =
             |held: HeldLock| Lock { pid: if held.client == client { held.lock.pid } else { 0 }, ..held.lock };
         Ok(Reply::Conflict(blocker.map(shown)))

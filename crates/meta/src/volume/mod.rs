@@ -1,18 +1,32 @@
 //! The leader of one volume, as a pure state machine: requests, job results and time go in; replies, jobs
 //! and groups of changes come out. No socket, store or clock is touched here.
 //!
-//! A call is *attempted*. An attempt that meets someone's lease sends the recalls, changes nothing of its
-//! own, and parks on that inode to be attempted again from the start. So no call holds anything while it
-//! waits, and none can deadlock with another.
+//! A call is *attempted*. An attempt that conflicts with a client's lease sends the recalls, makes none of
+//! its own changes, and parks on that inode. It is later attempted again from the start. A waiting call
+//! therefore holds nothing, and calls cannot deadlock.
 //!
 //! Invariants:
-//! - Nothing leaves that depends on a change that is not durable (`journal`), but for an append's place,
-//!   which its writer remembers (`appends`).
-//! - Nothing changes that a lease covers, unless its session has expired in an earlier change (`leases`).
+//! - No reply or job is released before the changes that it depends on are durable (`journal`). The exception
+//!   is an append's position in the order, which its writer remembers and can tell a new leader (`appends`).
+//! - State that a lease covers is not changed, unless an earlier change has expired the lease's session
+//!   (`leases`).
 //! - A call's outcome is stored in the same group as its effect, so it takes effect once (`calls`).
 //! - A file with no write epoch has no bytes past its size, and no write in flight (`writing`).
 //!
 //! The caller must prove that it still leads *after* taking a reply, and before sending it.
+//!
+//! Each module has the calls on one subject, as methods of [`Volume`], and the type that holds that subject's
+//! state:
+//!
+//! | Subject | Modules | State |
+//! |---|---|---|
+//! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
+//! | Clients | `sessions`, `capacity`, `access` | `Sessions` |
+//! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
+//! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Gaps`, `Jobs` |
+//! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
+//! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 
 mod access;
 mod appends;
@@ -67,14 +81,18 @@ use crate::tree::{Change, Record, Tree};
 /// How often [`Volume::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
 
-/// Serials and epochs count from the term shifted by this, so that no two leaders use the same.
+/// A term's serials and epochs start at its number shifted left by this, so no two leaders use the same
+/// values.
 const TERM_SHIFT: u32 = 40;
-/// Numbers below this are the root's, and the cookies of `.` and `..`.
+/// Lower numbers are reserved for the root inode and for the cookies of `.` and `..`.
 const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
 
+/// Which volume a server serves, and the limits on its size.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
+    /// The volume's number, which is also part of each of its inode numbers.
     pub volume: VolumeId,
+    /// Creates are refused once the volume has this many inodes.
     pub max_inodes: u64,
     /// The size at which the store would stop taking writes.
     pub store_bytes: u64,
@@ -86,13 +104,16 @@ impl Default for Settings {
     }
 }
 
+/// The current time. A volume reads no clock, so each input comes with this.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Time {
+    /// Monotonic time, for leases and timeouts.
     pub moment: Moment,
+    /// Calendar time, for files' timestamps.
     pub wall: Timestamp,
 }
 
-/// What a volume is occupied with.
+/// Gauges of a volume's current activity, for its metrics.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub waiting_calls: u64,
@@ -100,35 +121,39 @@ pub struct Load {
     pub expired_sessions: u64,
 }
 
-/// Pairs an output with the input that asked for it. Each is answered once.
+/// Pairs a reply with the request that asked for it. Each ticket gets one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+/// Something that the volume's caller must do. The changes that it depends on are durable already.
 #[derive(Debug)]
 pub enum Output {
+    /// The answer to a request or a barrier.
     Reply(Ticket, Response),
-    /// Answered by [`Volume::finished`].
+    /// Chunk writes for the caller to make. It reports the result to [`Volume::finished`].
     Job(Job),
 }
 
 /// Why an attempt did not end with a reply.
 #[derive(Debug)]
-enum Halt {
+enum AttemptError {
     Fail(Error),
     Wait(InodeId),
 }
 
-impl From<Error> for Halt {
+impl From<Error> for AttemptError {
     fn from(error: Error) -> Self {
         Self::Fail(error)
     }
 }
 
-type Attempt<T = ()> = Result<T, Halt>;
+/// The result of one attempt at a call, or at a step of it.
+type Attempt<T = ()> = Result<T, AttemptError>;
 
 /// One volume's state and all decisions about it, for the length of one leader's term.
 ///
-/// `tree` is the durable state. The other parts live only in memory, and a new leader rebuilds them or starts them empty.
+/// `tree` is the durable state. The other parts live only in memory, and a new leader rebuilds them or starts
+/// them empty.
 #[derive(Debug)]
 pub struct Volume {
     settings: Settings,
@@ -136,7 +161,7 @@ pub struct Volume {
     log: Writer,
     journal: Journal,
     /// The last group that was durable at the last tick.
-    aged: Gate,
+    durable_at_tick: Gate,
     now: Time,
     /// When this term began.
     began: Moment,
@@ -162,7 +187,8 @@ pub struct Volume {
 }
 
 impl Volume {
-    /// Takes over. The work does not depend on the number of files.
+    /// Starts a term on the tree that the log has produced. The time taken does not depend on the number of
+    /// files.
     pub fn new(settings: Settings, term: u64, tree: Tree, log: Writer, now: Time) -> Self {
         let mut volume = Self {
             settings,
@@ -171,7 +197,7 @@ impl Volume {
             tree,
             log,
             journal: Journal::default(),
-            aged: Gate::default(),
+            durable_at_tick: Gate::default(),
             now,
             began: now.moment,
             ticked: now.moment,
@@ -197,6 +223,7 @@ impl Volume {
         volume
     }
 
+    /// Handles a request with full rights. The reply appears in [`Self::take_outputs`], now or later.
     pub fn request(&mut self, ticket: Ticket, request: Request, now: Time) {
         self.now = now;
         match request {
@@ -216,7 +243,7 @@ impl Volume {
                 self.change(Change::SparedBelow(0));
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            // These are answered by the store.
+            // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
             | Request::Relay { .. }
@@ -229,17 +256,18 @@ impl Volume {
         self.run();
     }
 
+    /// Does the periodic work: expires sessions, removes unlinked inodes and retries waiting calls.
     pub fn tick(&mut self, now: Time) {
         self.now = now;
-        self.aged = self.journal.passed();
+        self.durable_at_tick = self.journal.passed();
         self.tick_sessions();
-        self.ration_sessions_and_holds();
+        self.apply_session_limits();
         self.contention.forget_old(now.moment);
         self.tick_backlogs();
-        self.drift();
+        self.unshare_uncontended();
         self.range_recalls.forget_old(now.moment);
         self.remind_of_orphans();
-        self.reap();
+        self.remove_unused_inodes();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -252,6 +280,7 @@ impl Volume {
         self.reply_when_durable(ticket, Ok(Reply::Done));
     }
 
+    /// Whether there are changes to commit, or the log needs a commit to go on with its compaction.
     pub fn wants_commit(&self) -> bool {
         self.journal.open_bytes() > 0 || self.log.needs_compaction()
     }
@@ -263,19 +292,22 @@ impl Volume {
         self.log.write(group, &self.tree)
     }
 
+    /// Records that the sealed group is durable, and releases the outputs that waited for it.
     pub fn committed(&mut self) {
         self.journal.commit();
     }
 
-    /// Of the log, up to the last group that was sealed.
+    /// The log's revision, counting the last group that was sealed.
     pub fn revision(&self) -> u64 {
         self.log.revision()
     }
 
+    /// No epoch that this or an earlier leader has given out is higher.
     pub fn latest_epoch(&self) -> Epoch {
         Epoch(self.serial)
     }
 
+    /// Counts the waiting calls, write leases and expired sessions, for the metrics.
     pub fn load(&self) -> Load {
         Load {
             waiting_calls: self.waiters.count(),
@@ -288,6 +320,7 @@ impl Volume {
         }
     }
 
+    /// Removes the replies and jobs that are ready.
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.journal.take_ready()
     }
@@ -319,7 +352,7 @@ impl Volume {
         self.tree.apply(change);
     }
 
-    /// Edits a copy of an inode's record, which must exist, and adopts it.
+    /// Edits a copy of an inode's record, which must exist, and applies the result as a change.
     fn update(&mut self, inode: InodeId, edit: impl FnOnce(&mut Record)) {
         let mut record = self.tree.inodes[&inode].record.clone();
         edit(&mut record);
@@ -334,7 +367,8 @@ impl Volume {
         self.journal.send(self.journal.gate(), Output::Reply(ticket, response));
     }
 
-    /// The counter is logged once for each group, when it is sealed.
+    /// Allocates a number for an inode, a cookie or a garbage record. The counter is logged when the group is
+    /// sealed.
     fn next_number(&mut self) -> u64 {
         self.tree.next_number += 1;
         self.tree.next_number - 1

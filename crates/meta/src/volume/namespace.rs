@@ -9,7 +9,7 @@ use catena_wire::meta::{
 };
 
 use super::calls::reply;
-use super::grants::Asker;
+use super::grants::CallContext;
 use super::journal::Gate;
 use super::leases::Right;
 use super::sessions::MAX_HOLDS;
@@ -52,8 +52,8 @@ impl Tree {
         if record.kind == Kind::Directory { Ok(record) } else { Err(Error::NotDirectory) }
     }
 
-    /// The permission checks on taking `inode` out of `parent` that depend on which inode it is. A directory that
-    /// `changes_parent` has its `..` rewritten, which needs permission to write it.
+    /// The permission checks on taking `inode` out of `parent` that depend on which inode it is. A directory
+    /// that `changes_parent` has its `..` rewritten, which needs permission to write it.
     fn check_may_take(
         &self,
         by: &Requester,
@@ -127,7 +127,7 @@ impl Volume {
 
     pub(super) fn lookup(
         &mut self,
-        asker: Asker,
+        context: CallContext,
         parent: InodeId,
         name: &[u8],
         want: Want,
@@ -135,7 +135,7 @@ impl Volume {
         let directory = self.tree.directory(parent)?;
         if name == b"." || name == b".." {
             let inode = directory.position().filter(|_| name == b"..").map_or(parent, |(above, _)| above);
-            let mut info = self.acquire(asker, inode, want)?;
+            let mut info = self.acquire(context, inode, want)?;
             // No recall would tell that this entry has changed.
             info.names = false;
             return Ok(reply(info));
@@ -144,31 +144,32 @@ impl Volume {
         if !self.is_local(inode) {
             return Ok(Reply::Volume(VolumeId::of(inode)));
         }
-        self.acquire(asker, inode, want).map(reply)
+        self.acquire(context, inode, want).map(reply)
     }
 
     pub(super) fn lookup_with_prefetch(
         &mut self,
-        asker: Asker,
+        context: CallContext,
         (parent, name): Path,
         expected: u64,
         ahead: u32,
         scan_cursor: Option<u64>,
     ) -> Attempt<Reply> {
         let (info, cookie) =
-            match (self.lookup(asker, parent, name, Want::Name)?, self.tree.find(parent, name)) {
+            match (self.lookup(context, parent, name, Want::Name)?, self.tree.find(parent, name)) {
                 (Reply::InodeInfo(info), Some((cookie, _))) => (info, cookie),
                 (reply, _) => return Ok(reply),
             };
-        // A sweep is only a guess, and thousands of clients may be making it at once.
+        // A scan is only a guess, and thousands of clients may be making it at once, so it must not use up
+        // the holds.
         let scan_cursor =
             scan_cursor.filter(|_| cookie != expected && self.leases.hold_count() < MAX_HOLDS / 2);
         let count = if cookie == expected || scan_cursor.is_some() { ahead.min(MAX_PREFETCHED) } else { 0 };
         let from = scan_cursor.unwrap_or(cookie + 1);
-        let (following, end) = self.settled_entries(parent, from, count);
+        let (following, end) = self.durable_entries(parent, from, count);
         let after = if scan_cursor.is_some() { cookie + 1 } else { end };
         let next = self.tree.entries_from(parent, after).next().map_or(0, |(cookie, _)| cookie);
-        let describe = |(name, inode)| Ok((name, self.acquire(asker, inode, Want::Name)?));
+        let describe = |(name, inode)| Ok((name, self.acquire(context, inode, Want::Name)?));
         let following = following.into_iter().map(describe).collect::<Attempt<_>>()?;
         Ok(Reply::Found(Box::new(Found {
             info: *info,
@@ -178,11 +179,12 @@ impl Volume {
         })))
     }
 
-    /// Of `count` entries, those on whose account an answer waits for no commit; and the cookie to go on from.
-    fn settled_entries(&self, directory: InodeId, from: u64, count: u32) -> (Vec<(Name, InodeId)>, u64) {
-        let is_settled = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
+    /// Of the next `count` entries, those whose inodes have no uncommitted changes, which would delay the
+    /// reply. Also returns the cookie to go on from.
+    fn durable_entries(&self, directory: InodeId, from: u64, count: u32) -> (Vec<(Name, InodeId)>, u64) {
+        let is_durable = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
         let entries = || self.tree.entries_from(directory, from).take(count as usize);
-        let settled = entries().map(|(_, link)| link).filter(|link| is_settled(link.inode));
+        let settled = entries().map(|(_, link)| link).filter(|link| is_durable(link.inode));
         let end = entries().last().map_or(from, |(cookie, _)| cookie + 1);
         (settled.map(|link| (link.name.to_vec(), link.inode)).collect(), end)
     }
@@ -199,7 +201,7 @@ impl Volume {
             target if target.is_some() != (new.kind == Kind::Symlink) => return Err(Error::Invalid.into()),
             Some(target) if target.is_empty() => return Err(Error::NotFound.into()),
             Some(target) if target.len() > MAX_TARGET_BYTES => return Err(Error::NameTooLong.into()),
-            _ => self.check_room_for_file()?,
+            _ => self.check_may_add_file()?,
         }
         self.recall_for(&[parent], &[])?;
 
@@ -224,11 +226,16 @@ impl Volume {
     }
 
     /// Adds a lease on the parent to a create's answer, unless by the time of a retry the parent has gone.
-    pub(super) fn with_parent(&mut self, asker: Asker, (parent, name): Path, info: InodeInfo) -> Reply {
+    pub(super) fn with_parent(
+        &mut self,
+        context: CallContext,
+        (parent, name): Path,
+        info: InodeInfo,
+    ) -> Reply {
         let entries = || self.tree.entries_from(parent, 0).rev();
         let newest = entries().next().map_or(0, |(cookie, _)| cookie);
         let newest_other = entries().find(|(_, link)| *link.name != *name).map(|(cookie, _)| cookie);
-        match self.acquire(asker, parent, Want::Name) {
+        match self.acquire(context, parent, Want::Name) {
             Ok(parent) => Reply::Created(Box::new(Created {
                 info,
                 parent,
@@ -249,7 +256,7 @@ impl Volume {
             _ if kind == Kind::Directory => return Err(Error::NotPermitted.into()),
             0 => return Err(Error::NotFound.into()),
             MAX_LINKS => return Err(Error::TooManyLinks.into()),
-            _ => self.check_room_for_records()?,
+            _ => self.check_may_add_records()?,
         }
         self.recall_for(&[parent], &[inode])?;
         self.set_entry((parent, name), Some((inode, kind)));
@@ -260,7 +267,7 @@ impl Volume {
 
     pub(super) fn graft(&mut self, parent: InodeId, name: &[u8], volume: VolumeId) -> Attempt {
         self.tree.check_vacant((parent, name))?;
-        // Volumes only ever hang below lower ones, so they cannot form a cycle.
+        // A volume is grafted only into a volume with a lower number, so grafts cannot form a cycle.
         if volume <= self.settings.volume {
             return Err(Error::Invalid.into());
         }
@@ -288,8 +295,9 @@ impl Volume {
         Ok(())
     }
 
-    /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names from all but
-    /// the `remover`. Their removals then wait for no other host. A wrong guess only costs the holders a lookup.
+    /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names
+    /// from all but the `remover`. Their removals then wait for no other host. A wrong guess only costs the
+    /// holders a lookup.
     fn recall_ahead(&mut self, remover: ClientId, directory: InodeId, victim: InodeId) {
         let modified = self.tree.inodes[&directory].record.modified;
         let mut entries = self.tree.entries_from(directory, 0).map(|(_, link)| link);
@@ -332,7 +340,7 @@ impl Volume {
             (RenameMode::Replace, Some(other)) => {
                 self.tree.check_replaceable(other, moved.1 == Kind::Directory)?
             }
-            (_, None) if to.1.len() > from.1.len() => self.check_room_for_records()?,
+            (_, None) if to.1.len() > from.1.len() => self.check_may_add_records()?,
             _ => {}
         }
         let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
@@ -381,21 +389,22 @@ impl Volume {
 
     /// Recalls, all at once, what covers the entries of `directories` and the names of `inodes`.
     fn recall_for(&mut self, directories: &[InodeId], inodes: &[InodeId]) -> Attempt {
-        let mut verdict = Ok(());
+        let mut result = Ok(());
         for &inode in directories.iter().chain(inodes) {
             if self.tree.is_directory(inode) {
                 let recalled = self.recall(inode, &[Right::Cached], None);
-                // Leases are harmless in a directory that one client fills alone, as it offers its own.
+                // A client that fills a directory alone returns its lease with each change, so that lease
+                // need not be withheld.
                 if recalled.is_err() || !self.may_cache(inode) {
                     self.contention.withhold_cache(inode, self.now.moment);
                 }
-                verdict = verdict.and(recalled);
+                result = result.and(recalled);
             }
         }
         for &inode in inodes {
-            verdict = verdict.and(self.recall(inode, &[Right::Names], None));
+            result = result.and(self.recall(inode, &[Right::Names], None));
         }
-        verdict
+        result
     }
 
     /// A name that is replaced keeps its cookie, so that a listing in progress meets it exactly once.

@@ -1,13 +1,14 @@
 //! A small file's size is made durable at the same time as its bytes, and not after them.
 //!
-//! The owner *proposes* the commit that it will make if the file's only chunk lands on a certain chain. Nothing is
-//! published by that. Nearly always the commit follows within a millisecond, and takes the proposal's place. If the
-//! ownership ends otherwise, the file's repair decides: it fences the chain, after which the chunk either is there or
-//! never will be, and publishes it if it is.
+//! The owner *proposes* the commit that it will make if the file's only chunk lands on a certain chain.
+//! Nothing is published by that. Nearly always the commit follows within a millisecond, and takes the
+//! proposal's place. If the ownership ends otherwise, the file's repair decides: it fences the chain, after
+//! which the chunk either is there or never will be, and publishes it if it is.
 //!
 //! Invariants:
-//! - A file with a proposal has no chunk bound, and has either its proposer for an owner or a suspect write epoch.
-//! - While it has one, no exact size is told, no mode is granted, and neither size nor time is set.
+//! - A file with a proposal has no chunk bound, and has either its proposer for an owner or a suspect write
+//!   epoch.
+//! - While it has one, no exact size is reported, no mode is granted, and neither size nor time is set.
 //! - A proposed chunk is not garbage.
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId};
@@ -36,8 +37,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Succeeds once the file has no proposal. Its owner is not merely asked for the size, as one whose later writes
-    /// have failed no longer knows it.
+    /// Succeeds once the file has no proposal. Asking the owner for the size is not enough, because an owner
+    /// whose later writes have failed no longer knows it.
     pub(super) fn decide_proposal(&mut self, inode: InodeId) -> Attempt {
         if !self.tree.proposals.contains_key(&inode) {
             return Ok(());
@@ -46,8 +47,8 @@ impl Volume {
         self.repair(inode, Taint::Suspect)
     }
 
-    /// After a repair, which has or has not found the chunk that it was to trim.
-    pub(super) fn conclude_proposal(&mut self, inode: InodeId, has_landed: bool) {
+    /// Publishes the proposal if the repair found its chunk, and drops the proposal either way.
+    pub(super) fn finish_proposal(&mut self, inode: InodeId, has_landed: bool) {
         let changes = self.tree.acceptance(inode).filter(|_| has_landed);
         changes.into_iter().flatten().for_each(|change| self.change(change));
         self.drop_proposal(inode);

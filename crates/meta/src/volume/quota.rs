@@ -1,13 +1,13 @@
 //! Quotas, and the limits that keep a volume within its servers' memory and its store.
 //!
-//! An owner buffers writes, so a commit that was refused would lose writes that had returned. Instead an owner has
-//! a *quota grant*: the allocated size up to which it may grow its file without asking. A write beyond that asks
-//! first, and is refused before it is buffered. A commit is never refused for room.
+//! An owner buffers writes, so a commit that was refused would lose writes that had returned. Instead an
+//! owner has a *quota grant*: the allocated size up to which it may grow its file without asking. A write
+//! beyond that asks first, and is refused before it is buffered. A commit is never refused for lack of quota.
 //!
 //! Invariants:
-//! - What is stored and what is promised stay within the quota together. Only promises of an earlier leader or
-//!   from before the quota, and writes in flight to shared files, can take a volume over it.
-//! - Nothing that frees room is refused for want of it.
+//! - Stored bytes and granted bytes together stay within the quota. Only an earlier leader's grants, grants
+//!   from before the quota was set, and writes in flight to shared files can take a volume over it.
+//! - A call that frees space is never refused for lack of space.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,17 +17,17 @@ use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, UNLIMITED, Usage};
 
 use super::garbage::ORPHAN_GRACE;
 use super::writing::indexes;
-use super::{Attempt, Halt, Settings, Volume};
+use super::{Attempt, AttemptError, Settings, Volume};
 use crate::tree::Change;
 
 /// An owner gets an eighth more than it needs, within these bounds, so that it seldom has to ask.
 const HEADROOM_BYTES: std::ops::RangeInclusive<u64> = 256 << 10..=64 << 20;
-/// No headroom is more than this part of what is free, so that idle owners cannot hoard the last of it.
+/// Headroom is at most the free quota divided by this, so that idle owners cannot tie up all that is left.
 const HEADROOM_DIVISOR: u64 = 32;
-/// How long after an unlink its room may take to come back.
-const REAPING: Duration = ORPHAN_GRACE.saturating_add(Duration::from_millis(500));
-/// A store that is only full of history has been compacted within this long.
-const COMPACTION: Duration = Duration::from_secs(30);
+/// How long after an unlink the file's space may take to be freed.
+const UNLINK_FREES_WITHIN: Duration = ORPHAN_GRACE.saturating_add(Duration::from_millis(500));
+/// A store that is full only of old revisions has been compacted within this time.
+const STORE_COMPACTS_WITHIN: Duration = Duration::from_secs(30);
 
 impl Settings {
     /// The log takes up to three times the records, and the store's history and free pages take more.
@@ -35,7 +35,8 @@ impl Settings {
         self.store_bytes / 5
     }
 
-    /// Files that exist may still be written for a good while after creates have stopped.
+    /// Higher than the limit for creates, so that existing files can still be written after creates have
+    /// stopped.
     fn max_record_bytes_for_writes(&self) -> u64 {
         self.store_bytes / 4
     }
@@ -45,38 +46,39 @@ impl Settings {
     }
 }
 
+/// The quota that has been granted but not yet used, and how full the store is.
 #[derive(Debug, Default)]
 pub struct QuotaLedger {
     /// How much each file may still grow, by its owner's quota grant or by its range leases.
-    promised: BTreeMap<InodeId, u64>,
-    promised_bytes: u64,
+    granted: BTreeMap<InodeId, u64>,
+    granted_bytes: u64,
     store_bytes: u64,
     store_full_since: Option<Moment>,
     pub last_unlink: Moment,
 }
 
 impl QuotaLedger {
-    pub fn promise(&mut self, inode: InodeId, bytes: u64) {
-        let earlier =
-            if bytes > 0 { self.promised.insert(inode, bytes) } else { self.promised.remove(&inode) };
-        self.promised_bytes = self.promised_bytes - earlier.unwrap_or(0) + bytes;
+    pub fn set_grant(&mut self, inode: InodeId, bytes: u64) {
+        let earlier = if bytes > 0 { self.granted.insert(inode, bytes) } else { self.granted.remove(&inode) };
+        self.granted_bytes = self.granted_bytes - earlier.unwrap_or(0) + bytes;
     }
 
-    pub fn promise_more(&mut self, inode: InodeId, bytes: u64) {
-        self.promise(inode, self.promised_to(inode) + bytes);
+    pub fn add_grant(&mut self, inode: InodeId, bytes: u64) {
+        self.set_grant(inode, self.granted_to(inode) + bytes);
     }
 
-    /// The file has grown by this much, or no longer needs it.
-    pub fn redeem(&mut self, inode: InodeId, bytes: u64) {
-        self.promise(inode, self.promised_to(inode).saturating_sub(bytes));
+    /// Reduces a file's grant, because the file has grown by this much or no longer needs it.
+    pub fn reduce_grant(&mut self, inode: InodeId, bytes: u64) {
+        self.set_grant(inode, self.granted_to(inode).saturating_sub(bytes));
     }
 
-    fn promised_to(&self, inode: InodeId) -> u64 {
-        self.promised.get(&inode).copied().unwrap_or(0)
+    fn granted_to(&self, inode: InodeId) -> u64 {
+        self.granted.get(&inode).copied().unwrap_or(0)
     }
 }
 
 impl Volume {
+    /// The volume's size, counts and limits.
     pub fn usage(&self) -> Usage {
         let totals = self.tree.totals;
         Usage {
@@ -96,13 +98,14 @@ impl Volume {
         }
     }
 
-    /// Takes the store's own word for how much it holds. Only a rewrite can free any of it, so there must
-    /// always be room for one.
-    pub fn note_store_bytes(&mut self, bytes: u64) {
+    /// Records the size that the store reports. Only a rewrite of the log can free space there, so the store
+    /// counts as full once it has no room for a rewrite.
+    pub fn record_store_bytes(&mut self, bytes: u64) {
         let since = self.quota_ledger.store_full_since.unwrap_or(self.now.moment);
         self.quota_ledger.store_bytes = bytes;
-        self.quota_ledger.store_full_since =
-            (bytes + self.log.owed_bytes(&self.tree) >= self.settings.max_store_bytes()).then_some(since);
+        self.quota_ledger.store_full_since = (bytes + self.log.rewrite_bytes_left(&self.tree)
+            >= self.settings.max_store_bytes())
+        .then_some(since);
     }
 
     pub(super) fn set_limit(&mut self, limit: QuotaLimit) {
@@ -112,42 +115,44 @@ impl Volume {
         }));
     }
 
-    /// Puts off a refusal for want of room while a file that was unlinked before the call may yet give some back.
-    pub(super) fn await_room(&self, halt: Halt, asked: Moment) -> Halt {
+    /// Turns a refusal for lack of quota or capacity into a wait, while a file that was unlinked before the
+    /// call may yet free some.
+    pub(super) fn wait_if_space_is_coming(&self, error: AttemptError, asked: Moment) -> AttemptError {
         let is_coming = !self.tree.orphans.is_empty()
-            && self.now.moment < self.quota_ledger.last_unlink.min(asked) + REAPING;
-        match halt {
-            Halt::Fail(Error::ByteQuota | Error::FileQuota | Error::VolumeFull) if is_coming => {
+            && self.now.moment < self.quota_ledger.last_unlink.min(asked) + UNLINK_FREES_WITHIN;
+        match error {
+            AttemptError::Fail(Error::ByteQuota | Error::FileQuota | Error::VolumeFull) if is_coming => {
                 self.wait_for_time()
             }
-            halt => halt,
+            error => error,
         }
     }
 
-    pub(super) fn check_room_for_file(&self) -> Attempt {
+    pub(super) fn check_may_add_file(&self) -> Attempt {
         let files = self.tree.inodes.len() as u64;
         if self.tree.quota.files.is_some_and(|quota| files >= quota) {
             Err(Error::FileQuota.into())
         } else if files >= self.settings.max_inodes {
             Err(Error::VolumeFull.into())
         } else {
-            self.check_room_for_records()
+            self.check_may_add_records()
         }
     }
 
-    pub(super) fn check_room_for_records(&self) -> Attempt {
+    pub(super) fn check_may_add_records(&self) -> Attempt {
         if self.tree.totals.record_bytes >= self.settings.max_record_bytes() {
             return Err(Error::VolumeFull.into());
         }
         match self.quota_ledger.store_full_since {
             None => Ok(()),
-            Some(since) if self.now.moment - since < COMPACTION => Err(self.wait_for_time()),
+            Some(since) if self.now.moment - since < STORE_COMPACTS_WITHIN => Err(self.wait_for_time()),
             Some(_) => Err(Error::VolumeFull.into()),
         }
     }
 
-    /// For a change that meta makes or orders itself: it gives `written` chunks, and the file at least this size.
-    pub(super) fn check_room_to_grow(
+    /// Checks the quota for a change that meta makes or orders itself. The change binds the chunks under
+    /// `written`, and grows the file to at least `written.end`.
+    pub(super) fn check_quota_to_grow(
         &self,
         inode: InodeId,
         written: &std::ops::Range<u64>,
@@ -172,11 +177,11 @@ impl Volume {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
         }
-        let promised = self.quota_ledger.promised_to(inode);
+        let granted = self.quota_ledger.granted_to(inode);
         let wanted = needed.saturating_sub(self.tree.file(inode)?.allocated_bytes());
         match self.free_bytes() {
-            Some(free) if wanted.saturating_sub(promised) > free => return Err(self.refusal_of_bytes()),
-            Some(_) => self.quota_ledger.promise(inode, wanted.max(promised)),
+            Some(free) if wanted.saturating_sub(granted) > free => return Err(self.refusal_of_bytes()),
+            Some(_) => self.quota_ledger.set_grant(inode, wanted.max(granted)),
             None => {}
         }
         Ok(self.top_up_quota_grant(inode, needed))
@@ -185,50 +190,49 @@ impl Volume {
     /// Adds what headroom can be spared above an allocated size of `needed`.
     pub(super) fn top_up_quota_grant(&mut self, inode: InodeId, needed: u64) -> u64 {
         if let Some(free) = self.free_bytes() {
-            let (allocated, promised) =
-                (self.tree.inodes[&inode].allocated_bytes(), self.quota_ledger.promised_to(inode));
+            let (allocated, granted) =
+                (self.tree.inodes[&inode].allocated_bytes(), self.quota_ledger.granted_to(inode));
             let needed = needed.max(allocated);
             let headroom = (needed / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end());
             let wanted = (needed - allocated).saturating_add(headroom.min(free / HEADROOM_DIVISOR));
-            self.quota_ledger.promise(inode, wanted.max(promised));
+            self.quota_ledger.set_grant(inode, wanted.max(granted));
         }
         self.quota_grant(inode)
     }
 
     pub(super) fn quota_grant(&self, inode: InodeId) -> u64 {
         match (self.free_bytes(), self.tree.inode(inode)) {
-            (Some(_), Ok(file)) => {
-                file.allocated_bytes().saturating_add(self.quota_ledger.promised_to(inode))
-            }
+            (Some(_), Ok(file)) => file.allocated_bytes().saturating_add(self.quota_ledger.granted_to(inode)),
             _ => UNLIMITED,
         }
     }
 
-    /// The most that one range lease may set aside. Near the quota that is less than a chunk, and shared writes are then
-    /// counted one by one.
+    /// The most that one range lease may set aside. Near the quota that is less than a chunk, and shared
+    /// writes are then counted one by one.
     pub(super) fn spare_bytes(&self) -> u64 {
         self.free_bytes().map_or(UNLIMITED, |free| free / HEADROOM_DIVISOR)
     }
 
-    /// Neither stored nor promised. Nothing, if there is no limit.
+    /// The quota that is neither used nor granted, or `None` if there is no limit.
     fn free_bytes(&self) -> Option<u64> {
-        if self.has_no_room_for_layouts() {
+        if self.is_too_full_for_layouts() {
             return Some(0);
         }
-        let taken = self.tree.totals.allocated_bytes.saturating_add(self.quota_ledger.promised_bytes);
+        let taken = self.tree.totals.allocated_bytes.saturating_add(self.quota_ledger.granted_bytes);
         self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
     }
 
-    fn has_no_room_for_layouts(&self) -> bool {
+    fn is_too_full_for_layouts(&self) -> bool {
         self.tree.totals.record_bytes >= self.settings.max_record_bytes_for_writes()
     }
 
     fn refusal_of_bytes(&self) -> Error {
-        if self.has_no_room_for_layouts() { Error::VolumeFull } else { Error::ByteQuota }
+        if self.is_too_full_for_layouts() { Error::VolumeFull } else { Error::ByteQuota }
     }
 
-    /// Every waiting call is attempted again at each tick. No file has this number, so nothing wakes it sooner.
-    fn wait_for_time(&self) -> Halt {
-        Halt::Wait(self.settings.volume.inode(0))
+    /// Parks a call until the next tick, at which every waiting call is attempted again. No file has inode
+    /// number 0, so nothing wakes the call sooner.
+    fn wait_for_time(&self) -> AttemptError {
+        AttemptError::Wait(self.settings.volume.inode(0))
     }
 }

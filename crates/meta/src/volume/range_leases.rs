@@ -1,15 +1,16 @@
 //! Range leases: a shared writer's exclusive right to fill some of a file's holes.
 //!
-//! The holder buffers its writes to those chunks and creates them on chains of its own choice, as an owner does. It
-//! *publishes* them later, in one call that binds the chunks, grows the file and returns the lease. Every other use of a
-//! hole, or of the end of a shared file, already asks meta first. Meta recalls the lease then, so the buffering is invisible.
+//! The holder buffers its writes to those chunks and creates them on chains of its own choice, as an owner
+//! does. It *publishes* them later, in one call that binds the chunks, grows the file and returns the lease.
+//! Every other use of a hole, or of the end of a shared file, already asks meta first. Meta recalls the lease
+//! then, so the buffering is invisible.
 //!
 //! Invariants:
-//! - Leases cover only holes, and overlap neither each other nor a chunk that a job is creating. So in one write epoch an
-//!   index has one creator, and the write epoch's epoch serves as every chunk's generation.
-//! - A lease is durable, and ends at the latest with its holder's `SharedWrite` mode. A holder that is lost taints the
-//!   write epoch. Its chunks are never bound, so the sweep collects them.
-//! - No exact size is told, and no append is ordered, while a lease reaches past the size.
+//! - Leases cover only holes, and overlap neither each other nor a chunk that a job is creating. So in one
+//!   write epoch an index has one creator, and the write epoch's epoch serves as every chunk's generation.
+//! - A lease is durable, and ends at the latest with its holder's `SharedWrite` mode. A holder that is lost
+//!   taints the write epoch. Its chunks are never bound, so the sweep collects them.
+//! - No exact size is reported, and no append is ordered, while a lease reaches past the size.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +22,7 @@ use catena_wire::meta::{Error, LeaseMode, Leased, MAX_LEASED_CHUNKS, Notice, Pub
 
 use super::journal::Gate;
 use super::writing::indexes;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Taint};
 
 const CHUNK: u64 = CHUNK_BYTES as u64;
@@ -47,8 +48,8 @@ impl RangeRecalls {
 }
 
 impl Volume {
-    /// Leases the first hole in `needed`, and the holes that follow it up to `ahead` chunks past `needed`. Returns
-    /// their indexes, which are none if the write had better be made without a lease.
+    /// Leases the first hole in `needed`, and the holes that follow it up to `ahead` chunks past `needed`.
+    /// Returns their indexes, which are empty if the write should be made without a lease.
     pub(super) fn lease_range(
         &mut self,
         client: ClientId,
@@ -62,7 +63,7 @@ impl Volume {
             return Err(Error::Invalid.into());
         }
         self.tree.file(inode)?;
-        self.contention.note_shared_use(inode, client, self.now.moment);
+        self.contention.record_shared_use(inode, client, self.now.moment);
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, needed.clone())?;
         // That may have taken an expired writer's lease.
@@ -74,7 +75,7 @@ impl Volume {
         if self.jobs.is_being_created(inode, start)
             || self.waiters.is_blocked(inode) && end > self.tree.end_index(inode)
         {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         }
         let end = if self.backlogs.is_pending(inode) { end.min(self.tree.end_index(inode)) } else { end };
         let end = end.min(start.saturating_add(self.spare_bytes() / CHUNK));
@@ -86,7 +87,7 @@ impl Volume {
         let leased = start..start + (start..end).take_while(is_free).count() as u64;
         if !leased.is_empty() {
             self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
-            self.quota_ledger.promise_more(inode, (leased.end - start) * CHUNK);
+            self.quota_ledger.add_grant(inode, (leased.end - start) * CHUNK);
         }
         Ok(leased)
     }
@@ -105,7 +106,8 @@ impl Volume {
         }))
     }
 
-    /// Allowed while the holder's mode is recalled or the write epoch is tainted, because its writes have returned already.
+    /// Allowed while the holder's mode is recalled or the write epoch is tainted, because its writes have
+    /// returned already.
     pub(super) fn publish(&mut self, client: ClientId, publication: &Publication) -> Result<(), Error> {
         let &Publication { inode, epoch, ref returned, ref bound, ref discarded, size, gaps_end } =
             publication;
@@ -146,7 +148,7 @@ impl Volume {
         if !is_valid {
             return Err(Error::Invalid);
         }
-        self.tree.check_room_for_runs(*inode, bound)
+        self.tree.check_may_add_runs(*inode, bound)
     }
 
     /// Succeeds once no chunk at these indexes is leased.
@@ -154,14 +156,14 @@ impl Volume {
         let mut outcome = Ok(());
         for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
             if !self.take_range(inode, holder, leased.start.max(indexes.start)..leased.end.min(indexes.end)) {
-                outcome = Err(Halt::Wait(inode));
+                outcome = Err(AttemptError::Wait(inode));
             }
         }
         outcome
     }
 
-    /// Succeeds once no buffered write can lie past the size. Only the highest lease is recalled, because the size that
-    /// its holder publishes usually covers all the others.
+    /// Succeeds once no buffered write can lie past the size. Only the highest lease is recalled, because the
+    /// size that its holder publishes usually covers all the others.
     pub(super) fn recall_ranges_past_end(&mut self, inode: InodeId) -> Attempt {
         while !Bug::SizeIgnoresRangeLeases.is_on() {
             let first = self.tree.end_index(inode);
@@ -213,7 +215,7 @@ impl Volume {
                 }
             }
         }
-        self.quota_ledger.redeem(inode, (indexes.end - indexes.start) * CHUNK);
+        self.quota_ledger.reduce_grant(inode, (indexes.end - indexes.start) * CHUNK);
         self.waiters.wake(inode);
     }
 }

@@ -1,10 +1,12 @@
 //! Sessions: joining, polling, falling silent, and coming back.
 //!
-//! A session that is silent past its lease *expires*. That voids its read leases and lets others take what
-//! else it holds, but takes nothing by itself. The expiry is durable, so no later leader waits for it either.
+//! A session that is silent past its lease *expires*. Its read leases become void, and other clients may take
+//! its write leases and locks. It keeps those that nobody wants. The expiry is durable, so later leaders do
+//! not wait for the session either.
 //!
-//! If all sessions fall silent together, this leader may be the one that is cut off. Then none expires until a few
-//! seconds after some client is heard again, so that the first to reconnect cannot take the others' files.
+//! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
+//! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
+//! the others' files.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,55 +28,64 @@ use crate::tree::{Change, SessionState};
 /// Allows for a client whose clock runs a twentieth slower than ours.
 pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
 pub const SESSION_ENDS_AFTER: Duration = Duration::from_secs(3600);
-/// A longer gap between ticks means that this process stood still. That is not held against clients.
+/// A longer gap between ticks means that this process was stalled. The gap does not count as the clients'
+/// silence.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
-/// Several times the longest gap between a healthy client's polls.
+/// The leader counts as isolated when no client is heard for this long: several times a healthy client's poll
+/// interval.
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
-/// After that, the clients are taken to be dead, so that their unlinked files are collected.
+/// After this long with no client heard, the clients are presumed dead, so that their unlinked files are
+/// collected.
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
-const RECONNECTION: Duration = Duration::from_secs(3);
-/// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
+const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+/// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
+/// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
-const RATIONING_INTERVAL: Duration = Duration::from_millis(500);
+const LIMITS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// One client's session, as far as it is not stored.
 #[derive(Debug, Default)]
 pub struct Session {
+    /// The serial at which the client must have joined. It rises at a failover and when the session expires.
     pub floor: Serial,
     /// While the session has yet to join at `floor`: what it has claimed so far.
     joining: Option<BTreeSet<InodeId>>,
-    pub heard: Moment,
+    pub last_heard: Moment,
     poll: Option<(Ticket, Moment)>,
-    /// Not yet acknowledged.
+    /// Notices that the client has not acknowledged, each with the group that must be durable before it is
+    /// sent.
     notices: VecDeque<(Gate, Notice)>,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
+    /// The errors of failed calls that the client may still retry, by sequence number.
     pub failed: BTreeMap<u64, Error>,
     /// The calls whose records are in a backlog.
     pub backlogged: BTreeSet<u64>,
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
-    pub settled: u64,
-    /// For a guest: when each inode's names (true) or mode (false) was recalled. Those that have been answered go
-    /// at the first tick at which they would count against it.
+    /// The client will not retry any call with a lower sequence number.
+    pub oldest_in_flight: u64,
+    /// For a guest: when each inode's names lease (`true`) or mode (`false`) was recalled. An answered recall
+    /// is removed at the first tick at which it would count as late.
     pub recalled: BTreeMap<(InodeId, bool), Moment>,
 }
 
 impl Session {
-    pub fn check(&self, joined: Serial) -> Result<(), Error> {
-        let current = self.joining.is_none() && joined == self.floor;
+    pub fn check(&self, join_serial: Serial) -> Result<(), Error> {
+        let current = self.joining.is_none() && join_serial == self.floor;
         if current { Ok(()) } else { Err(Error::Rejoin { floor: self.floor }) }
     }
 
-    pub fn settle(&mut self, settled: u64) {
-        self.settled = self.settled.max(settled);
-        self.failed.extract_if(..self.settled, |_, _| true).for_each(drop);
-        self.lost_appends.retain(|_, lost| lost.sequence >= self.settled);
+    pub fn forget_calls_below(&mut self, oldest_in_flight: u64) {
+        self.oldest_in_flight = self.oldest_in_flight.max(oldest_in_flight);
+        self.failed.extract_if(..self.oldest_in_flight, |_, _| true).for_each(drop);
+        self.lost_appends.retain(|_, lost| lost.sequence >= self.oldest_in_flight);
     }
 
     /// The answer to the waiting poll, if it is due.
-    fn take_poll(&mut self, aged: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Reply)> {
-        let due = self.notices.iter().take_while(|(gate, _)| *gate <= aged).take(MAX_PAGE_ITEMS);
+    fn take_poll(&mut self, durable_at_tick: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Reply)> {
+        let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
         let any = due.clone().next().is_some();
         let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
         Some((ticket, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds }))
@@ -91,7 +102,7 @@ pub struct Sessions {
     /// The limit on holds that every session is told.
     max_holds: u32,
     /// When `max_holds` was last computed, and surplus sessions were ended.
-    rationed: Moment,
+    limits_updated: Moment,
     /// No session expires before this.
     no_expiry_before: Moment,
 }
@@ -99,7 +110,7 @@ pub struct Sessions {
 impl Sessions {
     pub fn new(now: Moment) -> Self {
         let (table, counts, unreclaimed) = Default::default();
-        Self { table, counts, unreclaimed, max_holds: u32::MAX, rationed: now, no_expiry_before: now }
+        Self { table, counts, unreclaimed, max_holds: u32::MAX, limits_updated: now, no_expiry_before: now }
     }
 
     pub fn get(&self, client: &ClientId) -> Option<&Session> {
@@ -127,7 +138,7 @@ impl Sessions {
         !self.unreclaimed.is_empty()
     }
 
-    /// Expired sessions count.
+    /// Whether any session, even an expired one, has yet to complete a join.
     pub fn awaits_any_join(&self) -> bool {
         self.table.values().any(|session| session.joining.is_some())
     }
@@ -142,9 +153,10 @@ impl Volume {
         let floor = self.next_serial();
         for (client, state) in self.tree.sessions.clone() {
             let joining = Some(BTreeSet::new());
-            self.sessions
-                .table
-                .insert(client, Session { floor, joining, heard: self.now.moment, ..Session::default() });
+            self.sessions.table.insert(
+                client,
+                Session { floor, joining, last_heard: self.now.moment, ..Session::default() },
+            );
             self.sessions.counts.add(client);
             match state {
                 SessionState::Active | SessionState::Returning => {
@@ -159,15 +171,15 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, claims, appends, is_last_page: last } = join;
+        let Join { client, floor, claims, appends, is_last_page } = join;
         if floor.is_none() && !self.sessions.table.contains_key(&client) {
             self.open_session(client)?;
         }
         let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
-        let joined = session.floor;
-        session.heard = self.now.moment;
-        if floor != Some(joined) && (floor.is_some() || session.joining.is_some()) {
-            return Err(Error::Rejoin { floor: joined });
+        let join_serial = session.floor;
+        session.last_heard = self.now.moment;
+        if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
+            return Err(Error::Rejoin { floor: join_serial });
         }
         // A repeated join is answered, but its claims are out of date.
         let claiming = session.joining.is_some();
@@ -178,27 +190,31 @@ impl Volume {
             self.set_session_state(client, SessionState::Returning);
         }
         let expired = self.tree.sessions[&client] == SessionState::Returning;
-        let lost =
-            claims.iter().filter(|claim| !self.stands(client, claim)).map(|claim| claim.inode).collect();
+        let lost = claims
+            .iter()
+            .filter(|claim| !self.is_claim_valid(client, claim))
+            .map(|claim| claim.inode)
+            .collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
         let unlocked = locked.filter(|&inode| !self.tree.has_locks(inode, client)).collect();
         if claiming {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, expired));
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
-        if let Some(claimed) = self.session(client).joining.take_if(|_| last) {
+        if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
             self.drop_unclaimed(client, &claimed);
             // A returning session may rely on leases from the last leader until it has read this answer.
             if !expired {
                 self.stop_awaiting(client);
             }
         }
-        Ok(Joined { join_serial: joined, expired, lost, unlocked })
+        Ok(Joined { join_serial, expired, lost, unlocked })
     }
 
-    /// Checks that a poll or a call comes from a session that has joined, and has heard so.
-    pub(super) fn admit(&mut self, client: ClientId, joined: Serial) -> Result<(), Error> {
-        self.sessions.get(&client).ok_or(Error::SessionEnded)?.check(joined)?;
+    /// Checks that a poll or a call comes from a session that has joined, and has received the answer to its
+    /// join.
+    pub(super) fn admit(&mut self, client: ClientId, join_serial: Serial) -> Result<(), Error> {
+        self.sessions.get(&client).ok_or(Error::SessionEnded)?.check(join_serial)?;
         if self.tree.sessions[&client] == SessionState::Returning {
             self.set_session_state(client, SessionState::Active);
             self.stop_awaiting(client);
@@ -214,7 +230,7 @@ impl Volume {
         }
         let now = self.now.moment;
         let session = self.session(poll.client);
-        session.heard = now;
+        session.last_heard = now;
         while session.notices.pop_front_if(|(_, notice)| notice.serial() <= poll.received).is_some() {}
         if let Some((earlier, _)) = session.poll.replace((ticket, now)) {
             self.reply(earlier, Err(Error::Busy));
@@ -222,20 +238,23 @@ impl Volume {
         self.flush_poll(poll.client);
     }
 
-    /// The notice goes out at the first tick after `gate` has passed, or at once if that has been.
+    /// Queues a notice. It is sent at the first tick after `gate` is durable, or at once if that tick has
+    /// passed.
     pub(super) fn notify(&mut self, client: ClientId, gate: Gate, notice: Notice) {
         self.session(client).notices.push_back((gate, notice));
         self.flush_poll(client);
     }
 
-    /// The clients' silence may be this leader's fault, so they get time to reconnect before any session expires.
+    /// The clients' silence may be this leader's fault, so they get time to reconnect before any session
+    /// expires.
     pub fn postpone_expiry(&mut self, now: Moment) {
-        self.sessions.no_expiry_before = now + RECONNECTION;
+        self.sessions.no_expiry_before = now + RECONNECTION_TIME;
     }
 
     /// Whether several sessions are open, and no client at all is heard.
     fn is_isolated(&self) -> bool {
-        let last_heard = self.sessions.table.values().map(|session| session.heard).max().unwrap_or_default();
+        let last_heard =
+            self.sessions.table.values().map(|session| session.last_heard).max().unwrap_or_default();
         (ISOLATED_AFTER..MAX_ISOLATION).contains(&(self.now.moment - last_heard))
             && self.sessions.table.keys().filter(|&&client| !self.tree.is_expired(client)).nth(1).is_some()
     }
@@ -245,19 +264,19 @@ impl Volume {
         if self.is_isolated() {
             self.postpone_expiry(now);
         }
-        let stood_still = now - self.ticked > MAX_COUNTED_GAP;
+        let was_stalled = now - self.ticked > MAX_COUNTED_GAP;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
-            if stood_still {
-                session.heard = now;
+            if was_stalled {
+                session.last_heard = now;
             }
             session.recalled.retain(|&(inode, names), since| {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.aged, self.sessions.max_holds, now));
-            if now - session.heard >= LEASE_EXPIRES_AFTER {
-                silent.push((client, now - session.heard));
+            polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, now));
+            if now - session.last_heard >= LEASE_EXPIRES_AFTER {
+                silent.push((client, now - session.last_heard));
             }
         }
         polls.into_iter().for_each(|(ticket, reply)| self.reply(ticket, Ok(reply)));
@@ -270,14 +289,15 @@ impl Volume {
         }
     }
 
-    /// Also sets the most that one session should hold. An expired one cannot give any back, and nobody waits for it.
-    pub(super) fn ration_sessions_and_holds(&mut self) {
-        if self.now.moment - self.sessions.rationed >= RATIONING_INTERVAL {
+    /// Ends surplus sessions, and sets the limit on each session's holds. Expired sessions' holds are not
+    /// counted: they cannot be returned, and a new leader does not wait for them.
+    pub(super) fn apply_session_limits(&mut self) {
+        if self.now.moment - self.sessions.limits_updated >= LIMITS_INTERVAL {
             self.end_surplus_sessions();
             let live = self.sessions.iter().filter(|&(&client, _)| !self.tree.is_expired(client));
             self.sessions.max_holds =
-                ration(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);
-            self.sessions.rationed = self.now.moment;
+                fair_share(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);
+            self.sessions.limits_updated = self.now.moment;
         }
     }
 
@@ -312,7 +332,8 @@ impl Volume {
         self.change(Change::Session { client, state: Some(state) });
     }
 
-    fn stands(&self, client: ClientId, claim: &Claim) -> bool {
+    /// Whether the inode exists, and the client still has the write lease and the locks that it claims.
+    fn is_claim_valid(&self, client: ClientId, claim: &Claim) -> bool {
         let mode = self.leases.get(claim.inode, client).map_or(LeaseMode::None, |hold| hold.mode);
         self.tree.inodes.contains_key(&claim.inode)
             && (claim.mode.epoch().is_none() || claim.mode == mode)
@@ -323,7 +344,7 @@ impl Volume {
         if !self.tree.inodes.contains_key(&claim.inode) {
             return;
         }
-        let valid = !expired && self.stands(client, &claim);
+        let valid = !expired && self.is_claim_valid(client, &claim);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
             if valid && claim.names {
@@ -360,7 +381,8 @@ impl Volume {
     }
 
     /// The client has a write lease that it does not claim: its grant was lost, or its release is on the way.
-    /// Only the answer to a new recall ends it, and that answer may overtake a report of a failed write.
+    /// The lease ends only with the answer to a new recall. That answer may overtake a report of a failed
+    /// write, so the file is marked suspect.
     fn suspect_writer(&mut self, inode: InodeId, client: ClientId) {
         let floor = self.session(client).floor;
         self.edit_hold(inode, client, |hold| (hold.mode_granted, hold.described) = (floor, floor));
@@ -369,7 +391,7 @@ impl Volume {
     }
 
     fn expire(&mut self, client: ClientId) {
-        tracing::warn!(%client, "a client has been silent past its lease, and loses any file that another wants");
+        tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
         let floor = self.next_serial();
         let session = self.session(client);
         session.floor = floor;
@@ -391,22 +413,24 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (aged, max_holds, now) = (self.aged, self.sessions.max_holds, self.now.moment);
-        if let Some((ticket, reply)) = self.session(client).take_poll(aged, max_holds, now) {
+        let (durable_at_tick, max_holds, now) =
+            (self.durable_at_tick, self.sessions.max_holds, self.now.moment);
+        if let Some((ticket, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
             self.reply(ticket, Ok(reply));
         }
     }
 }
 
-/// The most that one may have if the total is to be `room`, and those who have less keep what they have.
-pub fn ration(mut counts: Vec<usize>, mut room: usize) -> u32 {
+/// The max-min fair share of `total`: sessions with less keep what they have, and the others split the rest
+/// equally.
+pub fn fair_share(mut counts: Vec<usize>, mut total: usize) -> u32 {
     counts.sort_unstable();
     let mut rest = counts.len();
     for count in counts {
-        if rest == 1 || count * rest > room {
-            return (room / rest) as u32;
+        if rest == 1 || count * rest > total {
+            return (total / rest) as u32;
         }
-        (room, rest) = (room - count, rest - 1);
+        (total, rest) = (total - count, rest - 1);
     }
-    room as u32
+    total as u32
 }

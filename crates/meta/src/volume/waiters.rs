@@ -1,14 +1,16 @@
-//! The calls that cannot be answered yet. Each is parked on an inode, and is attempted again when that inode is woken.
+//! The calls that cannot be answered yet. Each is parked on an inode, and is attempted again when that inode
+//! is woken.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Operation, Serial};
 
-use super::Halt;
-use super::grants::Asker;
+use super::AttemptError;
+use super::grants::CallContext;
 
-/// A large call holds its share of the server's memory for such calls while it waits, and must leave others some.
+/// The most bytes in waiting calls. A large call uses the server's budget for large requests while it waits,
+/// and the other calls need some of that budget.
 pub const MAX_WAITING_BYTES: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
 
 /// A call that has been admitted and not yet answered.
@@ -24,12 +26,12 @@ pub struct Waiter {
 
 impl Waiter {
     pub fn bulk_bytes(&self) -> usize {
-        // Its envelope may take a shorter one over the threshold.
+        // Half the threshold, because the rest of the message may make a shorter record count as large.
         let is_large = |length: &usize| *length > catena_wire::LARGE_FRAME_BYTES / 2;
         self.operation.record().map(|record| record.len()).filter(is_large).unwrap_or(0)
     }
 
-    pub fn asker(&self) -> Asker {
+    pub fn context(&self) -> CallContext {
         let reads_only = matches!(
             self.operation,
             Operation::Lookup { .. }
@@ -37,7 +39,7 @@ impl Waiter {
                 | Operation::Acquire { .. }
                 | Operation::Locate { .. }
         );
-        Asker { client: self.client, arrived: self.arrived, reads_only }
+        CallContext { client: self.client, arrived: self.arrived, reads_only }
     }
 }
 
@@ -49,8 +51,8 @@ pub struct Waiters {
     bulk_bytes: usize,
     /// Inodes whose parked calls are due another attempt.
     woken: BTreeSet<InodeId>,
-    /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or they
-    /// could starve it.
+    /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or
+    /// they could starve it.
     blocked: BTreeSet<InodeId>,
 }
 
@@ -106,10 +108,11 @@ impl Waiters {
         Some(inode)
     }
 
-    /// Makes later calls on the file queue behind the current call, and returns the reason for that call to park.
-    pub fn block(&mut self, inode: InodeId) -> Halt {
+    /// Makes later calls on the file queue behind the current call, and returns the reason for that call to
+    /// park.
+    pub fn block(&mut self, inode: InodeId) -> AttemptError {
         self.blocked.insert(inode);
-        Halt::Wait(inode)
+        AttemptError::Wait(inode)
     }
 
     pub fn is_blocked(&self, inode: InodeId) -> bool {

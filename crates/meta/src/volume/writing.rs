@@ -1,9 +1,10 @@
 //! The size and layout of files that are written.
 //!
-//! All writing happens within a [`WriteEpoch`]. An owner publishes by commits. Shared writers patch chunks that
-//! meta has bound, and *reserve* a range before they write past the end. Reservations never overlap each
-//! other, the end of the file or an append, so the size never comes to rest inside a write: a reader sees all
-//! of a write's bytes in a chunk, or none. A shared writer may also [lease holes](super::range_leases), and fill them itself.
+//! All writing happens within a [`WriteEpoch`]. An owner publishes by commits. Shared writers patch chunks
+//! that meta has bound, and *reserve* a range before they write past the end. Reservations never overlap each
+//! other, the end of the file or an append, so the size never ends inside a write: a reader sees all of a
+//! write's bytes in a chunk, or none. A shared writer may also [lease holes](super::range_leases), and fill
+//! them itself.
 //!
 //! Whatever may leave bytes where none belong taints the write epoch: a truncation, a failed append, a writer
 //! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes.
@@ -14,11 +15,12 @@ use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_F
 use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved};
 
 use super::leases::Right;
-use super::{Attempt, Halt, Volume};
+use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Taint, WriteEpoch};
 
-/// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file is likely
-/// to go on. One that begins among holes may be the start of a slice, whose writer will lease the next chunks.
+/// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file
+/// is likely to keep growing. A write among holes gets none: it may begin a slice, whose writer will lease
+/// the next chunks.
 const BIND_AHEAD: u64 = 3;
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
@@ -48,7 +50,8 @@ impl Volume {
                 );
                 self.cleanup.request_sweep(inode);
             }
-            // Only a job may have kept it going. Its generation now counts as garbage, and must not be reused.
+            // A write epoch that only the last leader's job kept open must end. Its generation now counts as
+            // garbage, and must not be reused.
             self.end_write_epoch_if_over(inode);
         }
     }
@@ -133,7 +136,7 @@ impl Volume {
         self.drop_range_leases(inode, client);
         self.change(Change::Writer { inode, client, present: false });
         if self.tree.writers_of(inode).next().is_none() {
-            self.quota_ledger.promise(inode, 0);
+            self.quota_ledger.set_grant(inode, 0);
         }
         if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
@@ -155,7 +158,8 @@ impl Volume {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Revoked);
         }
-        // An owner that goes on without its proposed chunk has given the file up, and only its release is late.
+        // An owner that goes on without its proposed chunk has given the file up, and only its release is
+        // late.
         if self.tree.proposals.contains_key(&inode)
             && then != AfterCommit::Abandon
             && commit.bound.place(0).is_none()
@@ -165,7 +169,7 @@ impl Volume {
         if size > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge);
         }
-        self.tree.check_room_for_runs(inode, &commit.bound)?;
+        self.tree.check_may_add_runs(inode, &commit.bound)?;
         let runs = commit.bound.runs();
         if runs.iter().any(|run| run.generation != epoch.0)
             || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..MAX_FILE_BYTES)).end)
@@ -189,7 +193,7 @@ impl Volume {
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
         self.quota_ledger
-            .redeem(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
+            .reduce_grant(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
         match then {
             AfterCommit::Keep => {}
             AfterCommit::Release | AfterCommit::Abandon => {
@@ -203,7 +207,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Collects the copies that a writer sent and did not choose.
+    /// Discards the hedged copies that a writer sent and did not choose.
     pub(super) fn discard_losers(&mut self, inode: InodeId, epoch: Epoch, losers: &[(u64, ChainId)]) {
         for &(index, chain) in losers {
             let place = Place { generation: epoch.0, chain };
@@ -237,7 +241,7 @@ impl Volume {
         }
     }
 
-    /// Readies a quiet file for a new size, which the caller then sets.
+    /// Prepares a quiesced file for a new size, which the caller then sets.
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
@@ -251,7 +255,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Returns whether the write extends the file.
+    /// Prepares a shared write: binds its chunks, and reserves its range if it extends the file. Returns
+    /// whether it does.
     pub(super) fn reserve(
         &mut self,
         client: ClientId,
@@ -265,17 +270,17 @@ impl Volume {
         } else if bytes.is_empty() || bytes.end - bytes.start > MAX_RESERVE_BYTES {
             return Err(Error::Invalid.into());
         }
-        self.contention.note_shared_use(inode, client, self.now.moment);
+        self.contention.record_shared_use(inode, client, self.now.moment);
         let extends = bytes.end > size;
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, indexes(&bytes))?;
         // That may have taken an expired writer's range lease.
         self.check_shared_writer(client, inode, epoch)?;
-        self.check_room_to_grow(inode, &bytes)?;
+        self.check_quota_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
             return Err(Error::NeedsOwnership.into());
         } else if extends && self.waiters.is_blocked(inode) {
-            return Err(Halt::Wait(inode));
+            return Err(AttemptError::Wait(inode));
         } else if extends {
             self.drain_backlog(inode)?;
             self.await_reservations(inode, bytes.clone())?;
@@ -363,7 +368,7 @@ impl Volume {
             match holder {
                 None => return Ok(()),
                 Some(holder) if self.tree.is_expired(holder) => self.take_mode(inode, holder, true),
-                Some(_) => return Err(Halt::Wait(inode)),
+                Some(_) => return Err(AttemptError::Wait(inode)),
             }
         }
     }

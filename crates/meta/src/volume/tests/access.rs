@@ -1,4 +1,5 @@
-//! Guests that do not keep to the protocol. What they may ask is tested against real servers, in `files/scopes.rs`.
+//! Guests that do not keep to the protocol. What they may ask is tested against real servers, in
+//! `files/scopes.rs`.
 
 use catena_wire::{Scope, Volumes};
 

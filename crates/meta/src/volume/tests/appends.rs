@@ -152,12 +152,12 @@ fn a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
     let appending = rig.send(A, Operation::Append { inode, bytes: vec![1].into() });
-    rig.peer(C).manner = Manner::Manual;
+    rig.peer(C).behaviour = Behaviour::Manual;
     rig.info(C, acquire(inode, Want::Read));
     rig.finish(Err(JobError::Stalled));
     let [recall] = rig.notices(C)[..] else { panic!("the repair needs the reader's lease") };
     let reading = rig.send(C, acquire(inode, Want::Read));
-    rig.oblige(C, recall);
+    rig.answer_notice(C, recall);
     assert_eq!(write_all(&mut rig), [1]);
     assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: 10 })));
     assert!(rig.answer(reading).is_some());
@@ -224,7 +224,7 @@ fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
     order(&mut rig, A, inode, 1);
-    rig.pass(2 * crate::volume::contention::CONTENTION);
+    rig.pass(2 * crate::volume::contention::CONFLICT_WINDOW);
     let ask = rig.send(B, acquire(inode, Want::Write));
     let granted = info(rig.answer(ask).expect("the batch is still being written")).grant;
     assert!(matches!(granted, Some((LeaseMode::SharedWrite(_), _))));

@@ -1,8 +1,8 @@
-//! Crowds of sessions that join and are never heard of again.
+//! Large numbers of sessions that join and are never heard of again.
 
 use super::*;
 use crate::volume::LEASE_EXPIRES_AFTER;
-use crate::volume::capacity::{MAX_EXPIRED_WITHOUT_STAKE, MAX_SESSIONS};
+use crate::volume::capacity::{MAX_EXPIRED_STATELESS, MAX_SESSIONS};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -37,7 +37,7 @@ impl Rig {
 fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "checkpoint");
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     rig.pass(2 * SECOND);
     (0..MAX_SESSIONS[0] as u64).for_each(|number| _ = rig.post_join(100 + number));
     assert!(!rig.may_join(99));
@@ -46,7 +46,7 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     rig.pass_quickly(LEASE_EXPIRES_AFTER + 2 * SECOND);
     assert!(rig.may_join(99));
     rig.pass_quickly(25 * SECOND);
-    assert_eq!(rig.volume.load().expired_sessions as usize, MAX_EXPIRED_WITHOUT_STAKE + 2);
+    assert_eq!(rig.volume.load().expired_sessions as usize, MAX_EXPIRED_STATELESS + 2);
     // The writer was silent for longest, and still has its file.
     let InodeInfo { inode, serial, .. } = owned;
     let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false };

@@ -77,7 +77,7 @@ fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fenc
     let silent = Direct::order(&mut rig, A, inode, CHUNK);
     silent.place(&mut rig);
     order_small(&mut rig, A, inode, 5);
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + 2 * POLL_WAIT);
     assert!(rig.volume.backlogs.is_pending(inode));
 

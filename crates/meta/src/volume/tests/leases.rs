@@ -1,6 +1,6 @@
 use super::*;
 use crate::volume::calls::MAX_WAITING_CALLS;
-use crate::volume::contention::CONTENTION;
+use crate::volume::contention::CONFLICT_WINDOW;
 use crate::volume::sessions::{LEASE_EXPIRES_AFTER, SESSION_ENDS_AFTER};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -29,12 +29,12 @@ fn a_change_waits_for_the_holder_and_later_readers_wait_behind_it() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
     rig.info(B, acquire(inode, Want::Read));
-    rig.peer(B).manner = Manner::Manual;
+    rig.peer(B).behaviour = Behaviour::Manual;
     let cut = rig.send(A, truncate(inode, 0));
     let read = rig.send(C, acquire(inode, Want::Read));
     assert_eq!((rig.wait(cut, 30 * SECOND), rig.answer(read)), (None, None));
     let [recall] = rig.notices(B)[..] else { panic!("one recall is enough") };
-    rig.oblige(B, recall);
+    rig.answer_notice(B, recall);
     assert!(rig.answer(cut).is_some());
     assert_eq!(info(rig.answer(read).unwrap()).attributes.size, 0);
 }
@@ -64,7 +64,7 @@ fn creates_in_one_directory_recall_each_watcher_once() {
 fn a_dead_client_holds_up_a_create_for_a_second_at_most() {
     let mut rig = Rig::new();
     assert_eq!(mode(&rig.info(B, acquire(ROOT, Want::Status))), LeaseMode::Cached);
-    rig.peer(B).manner = Manner::Silent;
+    rig.peer(B).behaviour = Behaviour::Silent;
     let ticket = rig.send(A, create(ROOT, "file", new_inode(Kind::File)));
     assert_eq!(rig.wait(ticket, DIRECTORY_LEASE), None);
     assert!(rig.wait(ticket, DIRECTORY_LEASE / 10).is_some());
@@ -74,7 +74,7 @@ fn a_dead_client_holds_up_a_create_for_a_second_at_most() {
 fn stat_asks_the_owner_afresh_and_recalls_nothing() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(A, "checkpoint").inode;
-    rig.peer(A).manner = Manner::Manual;
+    rig.peer(A).behaviour = Behaviour::Manual;
     let early = rig.send(B, acquire(inode, Want::Status));
     rig.settle();
     let late = rig.send(C, acquire(inode, Want::Status));
@@ -96,7 +96,7 @@ fn stat_asks_the_owner_afresh_and_recalls_nothing() {
 fn a_silent_owner_keeps_a_file_that_nobody_wants() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "file");
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     rig.pass(60 * SECOND);
     let joined = rig.rejoin(
         A,
@@ -107,18 +107,18 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
 }
 
 #[test]
-fn after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_living() {
+fn after_a_leader_was_partitioned_the_first_client_back_takes_nothing_from_the_living() {
     let mut rig = Rig::new();
     let [of_living, of_dead] = [(A, "living"), (C, "dead")].map(|(owner, name)| rig.make_owned(owner, name));
-    [A, B, C].into_iter().for_each(|client| rig.peer(client).manner = Manner::Silent);
+    [A, B, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
     rig.pass(60 * SECOND);
     assert_eq!(rig.volume.load().expired_sessions, 0);
 
-    rig.peer(B).manner = Manner::Obliging;
+    rig.peer(B).behaviour = Behaviour::Cooperative;
     [of_living, of_dead].iter().for_each(|owned| _ = rig.send(B, acquire(owned.inode, Want::Own)));
     rig.pass(2 * SECOND);
     assert_eq!(rig.volume.load().expired_sessions, 0);
-    rig.peer(A).manner = Manner::Manual;
+    rig.peer(A).behaviour = Behaviour::Manual;
     rig.pass(2 * SECOND);
     assert_eq!([A, C].map(|client| rig.volume.tree.is_expired(client)), [false, true]);
 }
@@ -127,13 +127,13 @@ fn after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_livin
 fn a_session_that_never_returns_ends() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    rig.peer(A).manner = Manner::Manual;
+    rig.peer(A).behaviour = Behaviour::Manual;
     rig.release(
         A,
         Release { inode, serial: Serial(u64::MAX), names: true, mode: true, forget: false, abandon: false },
     );
     rig.call(B, unlink("file")).unwrap();
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     rig.pass(SESSION_ENDS_AFTER - SECOND);
     assert!(rig.garbage().is_empty(), "it still has the file open");
     rig.pass(3 * SECOND);
@@ -149,7 +149,7 @@ fn a_leader_that_stood_still_blames_no_client() {
 }
 
 #[test]
-fn a_contended_file_becomes_shared_and_drifts_back() {
+fn a_contended_file_becomes_shared_and_is_unshared_later() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(A, "file").inode;
     assert!(matches!(mode(&rig.info(B, acquire(inode, Want::Write))), LeaseMode::Owned(_)));
@@ -161,7 +161,7 @@ fn a_contended_file_becomes_shared_and_drifts_back() {
         A,
         Release { inode, serial: shared.serial, names: false, mode: true, forget: false, abandon: false },
     );
-    rig.pass(CONTENTION + SECOND);
+    rig.pass(CONFLICT_WINDOW + SECOND);
     assert_eq!(mode(&rig.info(C, acquire(inode, Want::Read))), LeaseMode::Cached);
     assert!(rig.volume.shared.is_empty() && rig.volume.tree.write_epochs.is_empty());
 }
@@ -172,7 +172,7 @@ fn the_last_writer_of_a_shared_file_comes_to_own_it() {
     let inode = rig.make_owned(A, "file").inode;
     rig.info(B, acquire(inode, Want::Write));
     rig.info(A, acquire(inode, Want::Write));
-    rig.pass(CONTENTION + SECOND);
+    rig.pass(CONFLICT_WINDOW + SECOND);
     assert!(matches!(mode(&rig.info(A, acquire(inode, Want::Write))), LeaseMode::Owned(_)));
 }
 
@@ -183,7 +183,7 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
     rig.call(A, unlink("file")).unwrap();
     rig.pass(SECOND / 2);
     let opened = rig.info(B, acquire(inode, Want::Read));
-    rig.peer(B).manner = Manner::Manual;
+    rig.peer(B).behaviour = Behaviour::Manual;
     rig.pass(30 * SECOND);
     assert!(opened.attributes.links == 0 && rig.garbage().is_empty());
     rig.release(
@@ -238,7 +238,7 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
 fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
     let mut rig = Rig::new();
     let (ours, theirs) = (rig.make_owned(A, "ours"), rig.make_owned(B, "theirs"));
-    rig.peer(B).manner = Manner::Manual;
+    rig.peer(B).behaviour = Behaviour::Manual;
     let calls: Vec<_> = (0..5000).map(|_| rig.send(A, truncate(theirs.inode, 0))).collect();
     rig.settle();
     let (waiting, turned_away) = calls.split_at(MAX_WAITING_CALLS);

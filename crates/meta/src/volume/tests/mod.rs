@@ -131,15 +131,15 @@ fn mode(info: &InodeInfo) -> LeaseMode {
 fn info(response: Response) -> InodeInfo {
     match response {
         Ok(Reply::InodeInfo(info)) => *info,
-        other => panic!("expected a node, got {other:?}"),
+        other => panic!("expected inode info, got {other:?}"),
     }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Manner {
+enum Behaviour {
     /// Polls, and gives up whatever is recalled.
     #[default]
-    Obliging,
+    Cooperative,
     /// Polls, and leaves the notices to the test.
     Manual,
     Silent,
@@ -151,7 +151,7 @@ struct Peer {
     sequence: u64,
     received: Serial,
     poll: Option<Ticket>,
-    manner: Manner,
+    behaviour: Behaviour,
     notices: Vec<Notice>,
 }
 
@@ -213,7 +213,7 @@ impl Rig {
             panic!("{client} cannot join")
         };
         let peer = self.peer(client);
-        (peer.joined, peer.manner, peer.poll) = (joined.join_serial, Manner::Obliging, None);
+        (peer.joined, peer.behaviour, peer.poll) = (joined.join_serial, Behaviour::Cooperative, None);
         joined
     }
 
@@ -285,7 +285,7 @@ impl Rig {
         self.post_call(client, 0, vec![release], Operation::Release);
     }
 
-    fn oblige(&mut self, client: ClientId, notice: Notice) {
+    fn answer_notice(&mut self, client: ClientId, notice: Notice) {
         match notice {
             Notice::Recall(Recall { inode, serial, names, mode, unlinked }) => {
                 self.release(
@@ -329,7 +329,7 @@ impl Rig {
     fn fail_over(&mut self) {
         self.term += 1;
         self.volume = self.store.elect(self.volume.settings, self.term, self.now);
-        self.peers.values_mut().for_each(|peer| peer.manner = Manner::Silent);
+        self.peers.values_mut().for_each(|peer| peer.behaviour = Behaviour::Silent);
         self.jobs.clear();
         self.store_is_up = true;
     }
@@ -358,8 +358,8 @@ impl Rig {
 
     fn poll(&mut self, client: ClientId) {
         let Some(peer) = self.peers.get(&client) else { return };
-        let manner = peer.manner;
-        if manner == Manner::Silent || peer.joined == Serial::default() {
+        let behaviour = peer.behaviour;
+        if behaviour == Behaviour::Silent || peer.joined == Serial::default() {
             return;
         }
         if let Some(ticket) = peer.poll {
@@ -370,8 +370,8 @@ impl Rig {
             for notice in notices {
                 self.peer(client).received = notice.serial();
                 self.peer(client).notices.push(notice);
-                if manner == Manner::Obliging {
-                    self.oblige(client, notice);
+                if behaviour == Behaviour::Cooperative {
+                    self.answer_notice(client, notice);
                 }
             }
         }

@@ -235,7 +235,7 @@ fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
     rig.call(A, unlink("a")).unwrap();
     assert_eq!(names_recalled(&mut rig), 3);
 
-    rig.peer(B).manner = Manner::Manual;
+    rig.peer(B).behaviour = Behaviour::Manual;
     let (name, by) = ("b".into(), Requester::ROOT);
     let parent = rig.info(
         A,

@@ -1,7 +1,7 @@
 //! Quotas, capacity, and the size of the log.
 
 use super::*;
-use crate::volume::sessions::ration;
+use crate::volume::sessions::fair_share;
 
 const MIB: u64 = 1 << 20;
 
@@ -75,7 +75,7 @@ fn appends_and_growth_obey_the_quota_but_holes_and_shrinking_are_free() {
 }
 
 #[test]
-fn a_create_just_after_an_unlink_waits_for_its_room_and_a_quota_outlives_leaders() {
+fn a_create_just_after_an_unlink_waits_for_its_space_and_a_quota_outlives_leaders() {
     let mut rig = Rig::new();
     rig.limit(QuotaLimit::Files(Some(2)));
     rig.make(ROOT, "one", Kind::File);
@@ -116,10 +116,10 @@ fn a_store_that_is_full_holds_creates_back_for_a_compaction_then_refuses_them_an
     rig.make(ROOT, "old", Kind::File);
     let full = rig.volume.usage().max_store_bytes;
     for (name, after, outcome) in [("kept", 0, Ok(())), ("refused", full, Err(Error::VolumeFull))] {
-        rig.volume.note_store_bytes(full);
+        rig.volume.record_store_bytes(full);
         let ticket = rig.send(A, create(ROOT, name, new_inode(Kind::File)));
         assert_eq!(rig.wait(ticket, Duration::from_secs(10)), None);
-        rig.volume.note_store_bytes(after);
+        rig.volume.record_store_bytes(after);
         assert_eq!(
             rig.wait(ticket, Duration::from_secs(21)).map(|response| response.map(drop)),
             Some(outcome)
@@ -159,8 +159,8 @@ fn the_totals_are_near_the_size_of_a_rewrite() {
 
 #[test]
 fn holds_are_taken_only_from_the_sessions_that_have_most() {
-    assert_eq!(ration(vec![], 1000), 1000);
-    assert_eq!(ration(vec![10, 20, 500], 1000), 970);
-    assert_eq!(ration(vec![5000, 100, 700], 1000), 450);
-    assert_eq!(ration(vec![400; 4], 1000), 250);
+    assert_eq!(fair_share(vec![], 1000), 1000);
+    assert_eq!(fair_share(vec![10, 20, 500], 1000), 970);
+    assert_eq!(fair_share(vec![5000, 100, 700], 1000), 450);
+    assert_eq!(fair_share(vec![400; 4], 1000), 250);
 }

@@ -4,7 +4,7 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 #[test]
 fn nothing_is_said_of_a_change_until_it_is_durable() {
     let mut rig = Rig::new();
-    let (doomed, bystander) = (rig.make(ROOT, "doomed", Kind::File), rig.make(ROOT, "bystander", Kind::File));
+    let (unused, bystander) = (rig.make(ROOT, "doomed", Kind::File), rig.make(ROOT, "bystander", Kind::File));
     let before = rig.stat(ROOT);
     rig.pass(TICK);
     rig.store_is_up = false;
@@ -13,7 +13,7 @@ fn nothing_is_said_of_a_change_until_it_is_durable() {
     let lookup = |name: &str| Operation::Lookup { parent: ROOT, name: name.into(), want: Want::Name };
     let list = Operation::List { directory: ROOT, after: 0, limit: 9 };
     let again = create(ROOT, "new", new_inode(Kind::File));
-    let reads = [lookup("new"), lookup("doomed"), acquire(doomed, Want::Name), list, again]
+    let reads = [lookup("new"), lookup("doomed"), acquire(unused, Want::Name), list, again]
         .map(|read| rig.send(B, read));
     assert!(changes.into_iter().chain(reads).all(|ticket| rig.answer(ticket).is_none()));
 
@@ -87,7 +87,7 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
 fn a_new_leader_does_not_wait_for_a_session_that_had_expired() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    rig.peer(C).manner = Manner::Silent;
+    rig.peer(C).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.fail_over();
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
@@ -97,7 +97,7 @@ fn a_new_leader_does_not_wait_for_a_session_that_had_expired() {
 #[test]
 fn an_expiry_is_repeated_until_the_client_has_heard_of_it() {
     let mut rig = Rig::new();
-    rig.peer(C).manner = Manner::Silent;
+    rig.peer(C).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + TICK);
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
     rig.ask(Request::Join(Join {
@@ -221,7 +221,7 @@ fn a_hold_that_its_client_never_heard_of_does_not_keep_an_unlinked_file() {
 fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    rig.peer(C).manner = Manner::Silent;
+    rig.peer(C).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.rejoin(C, vec![]);
     rig.store_is_up = false;

@@ -1,6 +1,6 @@
 //! Measures a large volume, without a network or a store. To run it:
 //!
-//! `FILES=10000000 batch_data test --release -p catena-meta scale -- --ignored --nocapture`
+//! `FILES=10000000 cargo test --release -p catena-meta scale -- --ignored --nocapture`
 
 use std::time::Instant;
 

@@ -23,7 +23,7 @@ fn repair(rig: &mut Rig) -> (Vec<ChainId>, Option<(u64, u32)>) {
 }
 
 #[test]
-fn a_lost_owner_is_fenced_before_anyone_reads_and_its_litter_is_garbage() {
+fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_garbage() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "file");
     let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
@@ -31,7 +31,7 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_litter_is_garbage() {
     let chunk = |index| ChunkId { inode, generation: epoch.0, index };
     assert!(!rig.volume.is_garbage(ChainId(2), chunk(2)), "it may yet be committed");
 
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     let read = rig.send(B, acquire(inode, Want::Read));
     assert!(rig.wait(read, SESSION_LEASE).is_none() && rig.jobs.is_empty());
     assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER - SESSION_LEASE), None);
@@ -177,7 +177,7 @@ fn a_writer_that_dies_between_patch_and_size_is_fenced_and_cleared() {
     rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 });
     rig.settle();
     rig.finish(Ok(striped(1..2, epoch.0)));
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     let appending = rig.send(C, append(inode, 1));
     assert_eq!(rig.wait(appending, LEASE_EXPIRES_AFTER), None);
     assert_eq!(repair(&mut rig), (vec![ChainId(0)], None));
@@ -210,7 +210,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
     rig.settle();
     rig.finish(Err(JobError::NoSpace));
 
-    // The call that starts the repair is given up, and so bars nobody.
+    // The call that starts the repair is given up, and so does not block the file.
     rig.send(A, truncate(inode, 20));
     let Peer { joined, sequence, .. } = *rig.peer(A);
     let (sequence, operation) = (sequence + 1, Operation::Release);
@@ -237,7 +237,7 @@ fn a_fenced_writer_that_retries_its_reservation_learns_of_no_new_chunks() {
     let sequence = rig.peer(A).sequence;
     rig.settle();
     rig.finish(Ok(striped(1..2, epoch.0)));
-    rig.peer(A).manner = Manner::Silent;
+    rig.peer(A).behaviour = Behaviour::Silent;
     rig.send(B, truncate(inode, 0));
     rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.rejoin(A, vec![]);

@@ -72,9 +72,9 @@ impl Chains {
         }
     }
 
-    pub fn delete(&mut self, doomed: impl Fn(ChainId, ChunkId) -> bool) {
-        self.chunks.retain(|&(chain, chunk), _| !doomed(chain, chunk));
-        self.fences.retain(|&(chain, inode), _| !doomed(chain, ChunkId::fence_of(inode)));
+    pub fn delete(&mut self, unused: impl Fn(ChainId, ChunkId) -> bool) {
+        self.chunks.retain(|&(chain, chunk), _| !unused(chain, chunk));
+        self.fences.retain(|&(chain, inode), _| !unused(chain, ChunkId::fence_of(inode)));
     }
 
     /// Everything in the layout's chunks, past the size too.

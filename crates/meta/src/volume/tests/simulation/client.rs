@@ -1,4 +1,4 @@
-//! The least client that keeps its side of the protocol, written from the protocol's description.
+//! The smallest client that keeps its side of the protocol, written from the protocol's description.
 
 pub mod ranges;
 
@@ -384,7 +384,7 @@ impl Client {
         }
     }
 
-    /// Of its own free will.
+    /// Without a recall.
     fn give_up(&mut self, inode: InodeId, names: bool, mode: bool, forget: bool) {
         if self.is_pinned(inode) {
             return self.publish(inode, 0..u64::MAX);
@@ -762,8 +762,9 @@ impl Client {
     }
 }
 
-/// The log holds each acknowledged record once, unless its writer said otherwise, and nothing else. Each lies where
-/// its writer was told, after all that had returned before it began, and within every size that was asked for later.
+/// The log holds each acknowledged record once, unless its writer said otherwise, and nothing else. Each lies
+/// where its writer was told, after all that had returned before it began, and within every size that was
+/// asked for later.
 pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
     let Some((_, link)) = tree.find(ROOT, LOG.as_bytes()) else { return };
     let file = &tree.inodes[&link.inode];

@@ -3,7 +3,7 @@
 //! chunk writes that land long after their writer was given up on.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
-//! `SEEDS=100000 batch_data test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
+//! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
 
 mod chains;
 mod client;
@@ -31,7 +31,8 @@ enum Event {
     Echo(Request),
     Response(usize, Request, Response),
     Write(usize, ChunkWrite),
-    /// Part of a record that its writer appends directly, after the sequence number of the call that ordered it.
+    /// Part of a record that its writer appends directly, after the sequence number of the call that ordered
+    /// it.
     AppendWrite(usize, u64, ChunkWrite),
     /// Such a part that its writer has given up on.
     LateWrite(ChunkWrite),
@@ -109,9 +110,9 @@ impl World {
             match output {
                 Output::Job(job) => self.events.push(Event::Job(self.term, job)),
                 Output::Reply(ticket, response) => {
-                    let asker = self.asked.remove(&ticket).expect("a ticket is answered once");
+                    let caller = self.asked.remove(&ticket).expect("a ticket is answered once");
                     self.events
-                        .extend(asker.map(|(client, request)| Event::Response(client, request, response)));
+                        .extend(caller.map(|(client, request)| Event::Response(client, request, response)));
                 }
             }
         }

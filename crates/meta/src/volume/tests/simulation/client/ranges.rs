@@ -175,8 +175,8 @@ impl Client {
     }
 }
 
-/// Unless someone truncated the file, a buffered write is in every answer that was asked for after it returned, and its
-/// bytes stay. One that its client reported as lost does not count.
+/// Unless someone truncated the file, a buffered write is in every answer that was asked for after it
+/// returned, and its bytes stay. One that its client reported as lost does not count.
 pub fn check(clients: &[Client], tree: &Tree, chains: &Chains) {
     let all = || clients.iter().map(|client| &client.ranges);
     for (inode, bytes, returned) in all().flat_map(|ranges| &ranges.published) {
