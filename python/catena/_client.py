@@ -130,7 +130,7 @@ class Client:
         self._session().chmod(plain(path), mode & 0o7777)
 
     def touch(self, path: Path) -> None:
-        """Sets the times of something that exists to now."""
+        """Sets the times of an existing file or directory to now."""
         self._session().touch(plain(path))
 
     def truncate(self, path: Path, size: int) -> None:
@@ -166,7 +166,7 @@ class Client:
         return self._sessions.here().fill(self._connect)
 
     def _reading_session(self) -> Session:
-        """Once the process has a client, that reads too, so that reading its own writes recalls no lease."""
+        """Once the process has its own client it reads through that, so reading its own writes recalls no lease."""
         return self._sessions.here().value or self._reading_sessions.here().fill(self._connect_to_read)
 
     def _connect_to_read(self) -> Session:

@@ -35,7 +35,7 @@ READ_THREADS = 8
 
 _LINE_GUESS_BYTES = 4 << 10
 _LINES_BYTES = 256 << 10
-# Above this, it pays to ask for the size before making room for what may not be there.
+# Above this, it pays to ask for the size before allocating a buffer that the file may not fill.
 _LARGE_READ_BYTES = 16 << 20
 
 _FLAGS = {
@@ -70,7 +70,7 @@ def _flags_of(mode: str) -> int:
 
 
 class File(io.BufferedIOBase):
-    """A binary file. Reads are short only at its end, and writes never. Threads may share it.
+    """A binary file. Reads are short only at its end, and writes are never short. Threads may share it.
 
     A forked child can go on reading it, with a position of its own, but must open it again to write.
     """
@@ -159,7 +159,7 @@ class File(io.BufferedIOBase):
                 guess *= 8
 
     def __iter__(self) -> Iterator[bytes]:
-        """Fetches many lines at a time, and so is the one call that can miss another's overwrite."""
+        """Fetches many lines at a time, so it is the only call that can miss another host's overwrite."""
         while True:
             block, expected = self.pread(_LINES_BYTES, self._position), self._position
             for line in io.BytesIO(block[: block.rfind(b"\n") + 1]):

@@ -67,13 +67,13 @@ class CatenaFileSystem(AbstractFileSystem):
         return [self._entry(posixpath.join(path, name), status) for name, status in entries]
 
     def _entry(self, path: str, status: stat_result) -> dict[str, Any]:
-        """Only a link to a file passes for its target, so that no walk goes round in circles."""
+        """Only a link to a file is reported as its target, so that a directory walk cannot loop."""
         is_link = stat.S_ISLNK(status.st_mode)
         if is_link and (target := self._status(path)) and stat.S_ISREG(target.st_mode):
             status = target
         return _describe(path, status, is_link)
 
-    # fsspec's own versions of these take every failure for absence, and `exists` even Ctrl-C.
+    # fsspec's own versions of these treat every failure as a missing file, and `exists` even swallows Ctrl-C.
 
     def exists(self, path: Path, **_: Any) -> bool:
         return self._status(path) is not None

@@ -78,7 +78,7 @@ class Slot(Generic[T]):
 
 
 class PerProcess(Generic[T]):
-    """What `threading.local` is to threads."""
+    """A value for each process, as `threading.local` is for each thread."""
 
     def __init__(self) -> None:
         self._slots: dict[ModuleType, Slot[T]] = {}
@@ -106,5 +106,5 @@ def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> 
         exit(status)
 
 
-# Every forked worker ends with `os._exit`, which runs no handlers. Its leases would hold others up for 10 s.
+# Every forked worker ends with `os._exit`, which runs no handlers. Its leases would block other clients for 10 s.
 os._exit = _leave_and_exit

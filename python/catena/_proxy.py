@@ -88,7 +88,7 @@ def _socket_path(settings: Settings) -> Path:
 
 
 def _is_worker() -> bool:
-    """Workers are often killed, and a killed client would hold others up until its lease ran out."""
+    """Workers are often killed, and a killed client would block other clients until its lease expired."""
     return _native.is_inherited() or multiprocessing.parent_process() is not None
 
 

@@ -31,7 +31,8 @@ impl Backend {
                 .stdin(OwnedFd::from(listener))
                 .stdout(Stdio::null())
                 .stderr(Stdio::null());
-            // Waiting fails if the program reaps its children itself. A proxy that did not start refuses us anyway.
+            // Waiting fails if the program reaps its children itself. A proxy that did not start refuses us
+            // anyway.
             command.spawn().map(|mut child| drop(child.wait()))
         };
         Ok(Self::Proxy(ManuallyDrop::new(ProxyClient::connect(socket, start)?)))

@@ -1,4 +1,5 @@
-//! Reads of many ranges at once. The bytes go from the sockets into Python's own memory, and are checked there.
+//! Reads of many ranges at once. The bytes go from the sockets into Python's own memory, and are checked
+//! there.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -17,7 +18,8 @@ use rustix::io::Errno;
 use crate::call::{detached, os_error};
 use crate::handle::Handle;
 
-/// A longer range is shared between threads. It is cut only between chunks, so each chunk's part stays atomic.
+/// A longer range is shared between threads. It is cut only between chunks, so each chunk's part stays
+/// atomic.
 const MAX_PART_BYTES: usize = 16 << 20;
 /// Little of a batch this large is still in the processor's cache when the call returns.
 const LARGE_BATCH_BYTES: usize = 32 << 20;
@@ -94,8 +96,8 @@ struct Part<'a> {
     filled: usize,
 }
 
-/// Each request is a file, an offset, and either a buffer or a length. For a buffer the answer is the number of
-/// bytes read, and for a length the bytes.
+/// Each request is a file, an offset, and either a buffer or a length. For a buffer the answer is the number
+/// of bytes read, and for a length the bytes.
 #[pyfunction]
 pub fn read<'py>(
     python: Python<'py>,

@@ -164,8 +164,8 @@ impl<'a> Paths<'a> {
         )
     }
 
-    /// A rename between hard links succeeds and does nothing. But two lookups also find one inode if another host has
-    /// made this very move between them, and then the call must start again.
+    /// A rename between hard links succeeds and does nothing. But two lookups also find one inode if another
+    /// host has made this very move between them, and then the call must start again.
     fn check_links(&self, inode: &Attributes, entries: [&Entry; 2]) -> Result<()> {
         let names = entries.map(|entry| (entry.directory.inode, &entry.name[..]));
         let are_links = names[0] == names[1] || self.backend.client()?.has_names(inode.inode, &names)?;

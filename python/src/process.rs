@@ -1,7 +1,7 @@
 //! Fork, exit and SIGTERM.
 //!
-//! Each copy of this library serves one process. In a forked child the inherited copy is dead: its threads are
-//! gone, and any of its locks may be held for ever. Nothing of it is called or dropped there, and
+//! Each copy of this library serves one process. In a forked child the inherited copy is dead: its threads
+//! are gone, and any of its locks may be held for ever. Nothing of it is called or dropped there, and
 //! `catena/_process.py` loads a fresh copy in its place.
 //!
 //! However the process ends, short of SIGKILL or a crash, its clients first hand back their leases.

@@ -84,7 +84,8 @@ fn train_through_a_kill(lab: &Lab, gibps: f64) -> Result<Report> {
     })
 }
 
-/// The second run was limited to `asked_gibps`, so its rate is compared with that, and not with the first run's.
+/// The second run was limited to `asked_gibps`, so its rate is compared with that, and not with the first
+/// run's.
 fn summarise(healthy: &Value, with_kill: &Value, asked_gibps: f64) -> Result<()> {
     say(format!(
         "\n{:<18}{:>13}{:>11}{:>19}{:>13}{:>15}",

@@ -17,8 +17,8 @@ use crate::terminal::{Output, Step, plural, printable};
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers repair what
-    /// they can, as their scrubbers would
+    /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers
+    /// repair what they can, as their scrubbers would
     #[arg(long)]
     data: bool,
     #[command(flatten)]

@@ -79,7 +79,8 @@ enum Command {
     /// Let chains serve from their last surviving replica, which may have lost writes in a reboot. Risks data
     /// loss
     Trust(trust::Options),
-    /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that has them
+    /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that
+    /// has them
     LostWrites(lost_writes::Options),
     /// Back up a running cluster's metadata to one file. File contents are not included
     Backup(backup::Options),

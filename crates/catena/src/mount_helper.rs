@@ -89,7 +89,8 @@ impl Request {
     }
 }
 
-/// Without `logger`, the log is dropped: a process that held on to our standard error would keep its reader waiting.
+/// Without `logger`, the log is dropped: a process that held on to our standard error would keep its reader
+/// waiting.
 fn system_log() -> Stdio {
     let mut logger = Command::new("logger");
     logger.args(["--tag=catena-mount", "--priority=daemon.info", "--size=8192"]);

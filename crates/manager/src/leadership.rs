@@ -150,7 +150,8 @@ pub async fn stored_records(role: &Role) -> Vec<Vec<u8>> {
     role.load(RECORDS.as_bytes()).await.into_iter().map(|(_, record)| record).collect()
 }
 
-/// A chain's or a target's record may have been written before it had its last fields, whose defaults are zero bytes.
+/// A chain's or a target's record may have been written before it had its last fields, whose defaults are
+/// zero bytes.
 fn decode_one(stored: &[u8]) -> postcard::Result<Record> {
     postcard::from_bytes(stored).or_else(|error| match postcard::from_bytes(&[stored, &[0; 4]].concat()) {
         Ok(record @ (Record::Chain(_) | Record::Target(_))) => Ok(record),

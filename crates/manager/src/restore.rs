@@ -29,7 +29,8 @@ pub struct Config {
     /// The address of one manager, on this machine. Stop all the managers first
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,
-    /// Go on without these storage servers. If one has the only current copies of a chain, its last writes are lost
+    /// Go on without these storage servers. If one has the only current copies of a chain, its last writes
+    /// are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub without: Vec<String>,
     /// Erase the chain table that the store holds

@@ -1,6 +1,7 @@
 //! Takes the cluster's status about once a second, for the metrics and the status page.
 //!
-//! Requests over HTTP see only this copy. So however many there are, none touches the lock that heartbeats need.
+//! Requests over HTTP see only this copy. So however many there are, none touches the lock that heartbeats
+//! need.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

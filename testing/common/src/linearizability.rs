@@ -1,8 +1,9 @@
-//! Decides whether a history is linearizable: whether some order of its steps respects real time and is legal for a
-//! sequential [`Model`].
+//! Decides whether a history is linearizable: whether some order of its steps respects real time and is legal
+//! for a sequential [`Model`].
 //!
-//! This is Wing and Gong's search (1993). It never visits a situation twice (Lowe, 2017). A situation lists only the
-//! steps that are in progress, so a long history with few concurrent steps takes time in proportion to its length.
+//! This is Wing and Gong's search (1993). It never visits a situation twice (Lowe, 2017). A situation lists
+//! only the steps that are in progress, so a long history with few concurrent steps takes time in proportion
+//! to its length.
 
 use std::collections::HashSet;
 use std::hash::Hash;
@@ -14,7 +15,8 @@ pub trait Model: Clone + Default + Eq + Hash {
     /// One operation on the object, together with its answer.
     type Step: Clone;
 
-    /// The search gives up after this many situations. Appends that nobody reads for long can be ordered in too many ways.
+    /// The search gives up after this many situations. Appends that nobody reads for long can be ordered in
+    /// too many ways.
     const MAX_SITUATIONS: usize = 200_000;
 
     /// Returns false if the step could not have had its answer in this state.
@@ -52,12 +54,13 @@ pub enum Outcome<M> {
     Ordered,
     /// The search reached [`Model::MAX_SITUATIONS`].
     GaveUp,
-    /// There is no order. The longest legal prefix of one ends in `state`, which fits none of the `calls` in progress.
+    /// There is no order. The longest legal prefix of one ends in `state`, which fits none of the `calls` in
+    /// progress.
     Stuck { state: M, calls: Vec<usize> },
 }
 
-/// Searches, and reduces a wrong history to the few calls that prove it wrong. That repeats the search once for each
-/// event, so use [`search`] for a long history.
+/// Searches, and reduces a wrong history to the few calls that prove it wrong. That repeats the search once
+/// for each event, so use [`search`] for a long history.
 pub fn judge<M: Model>(mut events: Vec<Event<M::Step>>) -> Verdict {
     events.sort_by_key(|event| event.time.start);
     match search::<M>(&events) {

@@ -1,7 +1,8 @@
-//! Worker processes that all take an order at the same time. Tests with thousands of clients spread them over such
-//! processes, because one process runs out of threads and descriptors.
+//! Worker processes that all take an order at the same time. Tests with thousands of clients spread them over
+//! such processes, because one process runs out of threads and descriptors.
 //!
-//! An order is a line of JSON on a worker's standard input, and the answer a line of JSON on its standard output.
+//! An order is a line of JSON on a worker's standard input, and the answer a line of JSON on its standard
+//! output.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -22,7 +23,8 @@ struct Worker {
 }
 
 impl Workers {
-    /// Starts one worker for each command. Its standard error goes to the file that is paired with the command.
+    /// Starts one worker for each command. Its standard error goes to the file that is paired with the
+    /// command.
     pub fn start(commands: impl IntoIterator<Item = (Command, PathBuf)>) -> Result<Self> {
         commands
             .into_iter()

@@ -1,8 +1,8 @@
 //! One client, and what it does to its files.
 //!
 //! The corpus is sparse: only the start of each chunk is written, which spreads it over every drive at little
-//! cost. Each client also has a file of its own to overwrite. An overwrite cannot go around a failed server, as
-//! new data does, so it meets the whole stall.
+//! cost. Each client also has a file of its own to overwrite. An overwrite cannot go around a failed server,
+//! as new data does, so it meets the whole stall.
 
 use anyhow::{Context, Result, ensure};
 use catena_bench::Pattern;

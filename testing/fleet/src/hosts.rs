@@ -1,4 +1,5 @@
-//! A process of clients. It takes one [`OrderAppend`] from each line of its input, and answers with a [`Stats`].
+//! A process of clients. It takes one [`OrderAppend`] from each line of its input, and answers with a
+//! [`Stats`].
 //!
 //! Linux allows 32,768 threads by default, too few to give each client one more. So calls run on a pool that
 //! has a thread for each call in progress.

@@ -48,7 +48,8 @@ pub struct Config {
     /// Freeze the victims in place of killing them, so that they fall silent as a machine without power does
     #[arg(long)]
     pub freeze: bool,
-    /// Report stalls and evictions, but fail only for errors and wrong bytes: for machines too busy to keep time
+    /// Report stalls and evictions, but fail only for errors and wrong bytes: for machines too busy to keep
+    /// time
     #[arg(long)]
     pub ignore_stalls: bool,
     /// Print each figure as JSON, one object on each line

@@ -1,4 +1,5 @@
-//! Bytes into the port of a real server: before the handshake, inside it, and as frames or a lane's requests after it.
+//! Bytes into the port of a real server: before the handshake, inside it, and as frames or a lane's requests
+//! after it.
 
 use std::sync::LazyLock;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! A real drive, opened and used after its identity, its log or the records in its index have been tampered with.
+//! A real drive, opened and used after its identity, its log or the records in its index have been tampered
+//! with.
 //!
 //! The index's own pages are left alone. They are the database's, and only their seals protect it.
 

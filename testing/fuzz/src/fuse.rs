@@ -17,7 +17,8 @@ const FIRST_VOLUME: u64 = (1 << 48) - 1;
 const MAX_REQUESTS: usize = 12;
 const MAX_DATA_BYTES: u32 = 1 << 16;
 
-/// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of the `data`.
+/// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of
+/// the `data`.
 #[rustfmt::skip]
 const SHAPES: [(u32, &str); 36] = [
     (1, "n"), (2, "L"), (3, "LH"), (4, "wwHLLLLLwwwwwwww"), (5, ""), (6, "nn"), (8, "wwwwn"), (9, "wwn"), (10, "n"),

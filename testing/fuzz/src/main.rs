@@ -1,7 +1,8 @@
 //! One libFuzzer program for all targets. `CATENA_FUZZ_TARGET` names one, and `scripts/fuzz` runs them.
 //!
-//! A target passes if nothing panics, hangs or exhausts memory. Under `cfg(fuzzing)` every checksum is zero, so
-//! that damage gets as far as the decoders; and what has been decoded goes on into the code that would use it.
+//! A target passes if nothing panics, hangs or exhausts memory. Under `cfg(fuzzing)` every checksum is zero,
+//! so that damage gets as far as the decoders; and what has been decoded goes on into the code that would use
+//! it.
 
 #![no_main]
 

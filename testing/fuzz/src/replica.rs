@@ -1,4 +1,5 @@
-//! A chain of three and a joiner, under hostile writes, reads and messages from peers. The drives keep no bytes.
+//! A chain of three and a joiner, under hostile writes, reads and messages from peers. The drives keep no
+//! bytes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

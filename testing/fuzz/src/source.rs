@@ -1,7 +1,8 @@
 //! Turns any bytes into a value of any type that can be deserialized.
 //!
-//! Random numbers never name a live inode, epoch or chain version, and so would be turned away at the first check.
-//! So most numbers are small, or lie at an edge, or are ones that the target has been told to [remember](Source::learn).
+//! Random numbers never name a live inode, epoch or chain version, and so would be turned away at the first
+//! check. So most numbers are small, or lie at an edge, or are ones that the target has been told to
+//! [remember](Source::learn).
 
 use serde::de::value::Error;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};

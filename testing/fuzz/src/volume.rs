@@ -31,7 +31,8 @@ enum Step {
     OrderDirect(u8, InodeId, u8),
     /// Asks where the client's oldest unfinished direct record goes, and may report on the last answer.
     PlaceDirect(u8, Option<PlacementOutcome>),
-    /// Opens a file for shared writes, and leases chunks: the first, how many are needed, and how many more are wanted.
+    /// Opens a file for shared writes, and leases chunks: the first, how many are needed, and how many more
+    /// are wanted.
     LeaseRange(u8, InodeId, u8, u8, u8),
     /// Returns the client's newest range lease, having written this many of its chunks.
     Publish(u8, u8),

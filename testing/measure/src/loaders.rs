@@ -1,10 +1,11 @@
-//! Loads meta with hosts as the Python package makes them: a read proxy, and 64 loaders that are killed after every epoch.
-//! `journal/read-proxy.md` has the recipe.
+//! Loads meta with hosts as the Python package makes them: a read proxy, and 64 loaders that are killed after
+//! every epoch. `journal/read-proxy.md` has the recipe.
 //!
-//! A loader here is a real [`ProxyClient`] on a real socket, but not a process. Dropping one with a file open is all that
-//! its proxy would see of a SIGKILL. One thread for each host makes its loaders' calls in turn.
+//! A loader here is a real [`ProxyClient`] on a real socket, but not a process. Dropping one with a file open
+//! is all that its proxy would see of a SIGKILL. One thread for each host makes its loaders' calls in turn.
 //!
-//! A hundred hosts take 13,000 descriptors and up to 1,500 threads, so spread thousands over several machines.
+//! A hundred hosts take 13,000 descriptors and up to 1,500 threads, so spread thousands over several
+//! machines.
 
 use std::path::Path;
 use std::thread::{Builder, sleep};

@@ -1,4 +1,5 @@
-//! Measures repair on throwaway labs whose drives are throttled, so that they and not the machine set the pace.
+//! Measures repair on throwaway labs whose drives are throttled, so that they and not the machine set the
+//! pace.
 //!
 //! `testing/measure/measure-resync` builds and runs it. With `TMPDIR=/dev/shm` no real disk takes part.
 

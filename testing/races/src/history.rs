@@ -14,7 +14,8 @@ pub const NAMES: [char; 3] = ['a', 'b', 'c'];
 /// Those of a new file.
 pub const PERMISSIONS: u16 = 0o600;
 
-/// Says which write filled the cell, and with which of its cells. Zero is a hole, and no other is written twice.
+/// Says which write filled the cell, and with which of its cells. Zero is a hole, and no other is written
+/// twice.
 pub type Cell = u32;
 /// What nobody wrote: a torn cell, or part of one.
 pub const GARBAGE: Cell = Cell::MAX;

@@ -1,8 +1,8 @@
 //! A proxy in every connection of a lab, which delays messages.
 //!
 //! The packet filter diverts each new connection here, and the relay dials its true destination from its true
-//! source, so no node can tell. It sees only bytes, most of them encrypted, and keeps their order as TCP would.
-//! Messages on *different* connections pass each other, and that is what the protocols must survive.
+//! source, so no node can tell. It sees only bytes, most of them encrypted, and keeps their order as TCP
+//! would. Messages on *different* connections pass each other, and that is what the protocols must survive.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -22,7 +22,8 @@ use crate::Random;
 
 /// How long one direction between two nodes keeps its *weather*: its chance and length of delays.
 const SPELL: Duration = Duration::from_millis(300);
-/// How long the whole network keeps to the first few weathers. Storms find more in each call, but allow few calls.
+/// How long the whole network keeps to the first few weathers. Storms find more in each call, but allow few
+/// calls.
 const SEASON: Duration = Duration::from_secs(2);
 const MILDEST_SEASON: usize = 5;
 /// The chance that a message is held back, and for how long at most. A bug that needs one slow link needs the
@@ -39,7 +40,8 @@ const WEATHERS: [(f64, Duration); 10] = [
     (0.0, Duration::ZERO),
     (0.2, Duration::from_millis(50)),
 ];
-/// The chance that a message's sender loses the connection. The message still arrives, perhaps after its retry.
+/// The chance that a message's sender loses the connection. The message still arrives, perhaps after its
+/// retry.
 const RESET_CHANCE: f64 = 0.0005;
 const LATEST_AFTER_RESET: Duration = Duration::from_millis(150);
 

@@ -1,7 +1,7 @@
 //! Chooses a round's calls at random.
 //!
-//! A bug needs a few kinds of call to meet, and any other kind may keep them apart: one `truncate` ends a file's
-//! being shared. So most rounds have only a few kinds, and most threads keep to one of them.
+//! A bug needs a few kinds of call to meet, and any other kind may keep them apart: one `truncate` ends a
+//! file's being shared. So most rounds have only a few kinds, and most threads keep to one of them.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -73,8 +73,8 @@ const NAMINGS: &[(Kind, u32)] = &[
     (Kind::List, 1),
     (Kind::Reopen, 1),
 ];
-/// Each with its weight. The largest make writes that are answered before they are copied, appends too long for meta,
-/// and writes of whole chunks.
+/// Each with its weight. The largest make writes that are answered before they are copied, appends too long
+/// for meta, and writes of whole chunks.
 const CELL_BYTES: &[(u64, u32)] =
     &[(8, 80), (1000, 40), (4096, 40), (5000, 40), (65_536, 6), (262_144, 2), (1 << 20, 1)];
 const LARGE_BYTES: u64 = 65_536;

@@ -1,7 +1,7 @@
 //! `catena-test`: the command line of the test harnesses, which are kept out of the production binary.
 //!
-//! Every server and mount that a harness starts is a process of the production `catena`. The harnesses' own helper
-//! processes are this program again, under its hidden commands.
+//! Every server and mount that a harness starts is a process of the production `catena`. The harnesses' own
+//! helper processes are this program again, under its hidden commands.
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -39,9 +39,11 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Race hosts on tiny files while messages are delayed, and search for an order that explains every answer (needs root)
+    /// Race hosts on tiny files while messages are delayed, and search for an order that explains every
+    /// answer (needs root)
     Races(catena_races::Config),
-    /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the cost
+    /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the
+    /// cost
     Fleet(catena_fleet::Config),
     /// Run a measurement that needs the client library; the scripts in testing/measure call these
     #[command(subcommand)]

@@ -33,7 +33,8 @@ pub struct Options {
     /// The time between updates
     #[arg(long, value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=3600))]
     every: u64,
-    /// Print so many updates one after another, and exit. With --json each is one line [default: go on until q]
+    /// Print so many updates one after another, and exit. With --json each is one line [default: go on until
+    /// q]
     #[arg(long, value_name = "N")]
     count: Option<usize>,
     #[command(flatten)]

@@ -6,8 +6,8 @@
 //! former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
 //! copy, until it has reported its own newest version.
 //!
-//! A replica commits a version only after every member has it on disk. So an absentee that has committed a newer
-//! version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
+//! A replica commits a version only after every member has it on disk. So an absentee that has committed a
+//! newer version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
 //! - If the chain has taken no write since, it stops, and the absentee joins as an unreconciled replica. The newer data wins.
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
@@ -15,8 +15,9 @@
 //! member may have lost exactly those writes. The absentee lacks them too, so it waits until a second holder
 //! or the operator validates the chain.
 //!
-//! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first
-//! case, and dropped in the second. It may have been acknowledged all the same, so the chain then raises a warning.
+//! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the
+//! first case, and dropped in the second. It may have been acknowledged all the same, so the chain then
+//! raises a warning.
 
 use catena_types::heartbeat::Note;
 use catena_types::{ChainId, JoinStage, TargetId, Version};

@@ -1,8 +1,8 @@
 //! The operator's orders. An order about drives only records an intent for their targets, and `joins` moves
 //! the data.
 //!
-//! A chain whose data is lost is abandoned, never restarted empty: an empty chain could not tell a chunk that it
-//! has lost from one that was never written. New chains take its place as the table grows.
+//! A chain whose data is lost is abandoned, never restarted empty: an empty chain could not tell a chunk that
+//! it has lost from one that was never written. New chains take its place as the table grows.
 
 use std::collections::BTreeSet;
 

@@ -191,7 +191,8 @@ impl Planner {
         if membership.drive_incarnation != target.record.drive_incarnation && target.report.failure.is_none()
             || !self.fleet.is_present(target)
         {
-            // The process that took the membership has been replaced, and its successor is granted nothing yet.
+            // The process that took the membership has been replaced, and its successor is granted nothing
+            // yet.
             return true;
         }
         let server = self.fleet.host(membership.target);

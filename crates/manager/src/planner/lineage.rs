@@ -72,7 +72,7 @@ impl Planner {
         let durable = self.volume(volume);
         let noted = self.lineages.noted.entry(volume).or_insert(durable.unwrap_or(lineage));
         if noted.lineage_id != lineage.lineage_id {
-            return Response::Refused(format!("volume {volume} was founded in another store"));
+            return Response::Refused(format!("volume {volume} was created in another store"));
         }
         if Era::of_revision(lineage.revision) < Era::of_revision(noted.revision) {
             return Response::Refused(format!("volume {volume} has been restored into another store"));

@@ -190,7 +190,8 @@ impl Planner {
     }
 
     /// A member that has no space fails every write to the chain. It leaves if another drive has room for the
-    /// chain, and otherwise stays to serve reads and deletes. It also stays while copies are compared after an outage.
+    /// chain, and otherwise stays to serve reads and deletes. It also stays while copies are compared after
+    /// an outage.
     pub(super) fn is_full_and_replaceable(&self, chain: &ChainRecord, target: &Target) -> bool {
         let has_substitute = || {
             let bytes = self.fleet.size_of(chain).unwrap_or(0);

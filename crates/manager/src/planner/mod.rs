@@ -12,8 +12,8 @@
 //!
 //! # Map
 //!
-//! The state is in three modules. The others add methods to [`Planner`], one module for each kind of
-//! decision.
+//! Three modules hold the cluster's state. Most of the others add methods to [`Planner`], one module for each
+//! kind of decision.
 //!
 //! | Module | Contents |
 //! |---|---|

@@ -185,18 +185,20 @@ pub struct ChainRecord {
     pub absentees: Vec<Absentee>,
     /// The chain has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
-    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed. The operator has not
-    /// yet responded.
+    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed. The
+    /// operator has not yet responded.
     pub may_have_lost_writes: bool,
 }
 
-/// A former member that was away when its chain resumed after an outage. It may hold writes that the others lost.
+/// A former member that was away when its chain resumed after an outage. It may hold writes that the others
+/// lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Absentee {
     pub target: TargetId,
     /// The newest version that the members held when the chain resumed.
     pub resumed_at: Version,
-    /// It was a holder until the outage, so even a version that it has only staged may have been acknowledged.
+    /// It was a holder until the outage, so even a version that it has only staged may have been
+    /// acknowledged.
     pub was_holder: bool,
     pub stage: AbsenteeStage,
 }

@@ -25,8 +25,9 @@ fn is_excused(history: &History, call: &Call) -> bool {
     }
 }
 
-/// Whether the call may be reporting, through a newer descriptor or by path, that its host dropped writes to the file.
-/// That is allowed until an `fsync` has reported it, and afterwards only through descriptors that were already open.
+/// Whether the call may be reporting, through a newer descriptor or by path, that its host dropped writes to
+/// the file. That is allowed until an `fsync` has reported it, and afterwards only through descriptors that
+/// were already open.
 fn reports_dropped_writes(history: &History, call: &Call) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.host == call.host && other.path == call.path);
     let opened = history.opened(call);

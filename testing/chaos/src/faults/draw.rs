@@ -87,7 +87,8 @@ impl Menu {
             Action::Strand => Some(self.user_of(kind, random)?),
             _ => None,
         };
-        // Too short to be noticed; long enough for a failover; past the wait for a rebuild and a client's lease.
+        // Too short to be noticed; long enough for a failover; past the wait for a rebuild and a client's
+        // lease.
         let length_ms = match random.random_range(0..10) {
             _ if action.is_partial() => 12_000..14_000,
             0..2 => 100..2_500,
@@ -130,7 +131,8 @@ impl Menu {
         kinds.choose(random).map(|kind| kind.node(0))
     }
 
-    /// As the guide to installing arranges them, at its worst: etcd's member is its leader two times in three.
+    /// As the guide to installing arranges them, at its worst: etcd's member is its leader two times in
+    /// three.
     fn roommates(&self, random: &mut Random) -> Vec<Node> {
         let nodes =
             [Kind::Manager.node(0), Kind::Meta.node(0), Kind::Etcd.node(random.random_range(0..3) / 2)];
@@ -183,8 +185,8 @@ fn applies(action: Action, kind: Kind) -> bool {
 ///
 /// A write is acknowledged by two servers at least, so one may always lose its disks. Two may only if nothing
 /// else can have put the third out of the chain. A server with flipped bits must not be the only one to ask.
-/// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit. A partial
-/// failure overlaps with nothing but a dead server, which [`Menu::episode`] adds itself.
+/// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit. A
+/// partial failure overlaps with nothing but a dead server, which [`Menu::episode`] adds itself.
 fn is_survivable(faults: &[Fault]) -> bool {
     let touching = |kind: Kind| {
         let touches =

@@ -1,7 +1,8 @@
-//! Faults come in *episodes*: one fault, or a few that overlap, and then time for the cluster to become fully replicated.
+//! Faults come in *episodes*: one fault, or a few that overlap, and then time for the cluster to become fully
+//! replicated.
 //!
-//! Every episode therefore starts with three copies of everything, which is what lets [`draw`] know how much it
-//! may destroy, and lets a stall be blamed on one kind of fault.
+//! Every episode therefore starts with three copies of everything, which is what lets [`draw`] know how much
+//! it may destroy, and lets a stall be blamed on one kind of fault.
 
 mod disks;
 mod draw;

@@ -1,7 +1,8 @@
-//! Partial failures: a leader, a link or a drive that still half works, alone or beside a dead storage server.
+//! Partial failures: a leader, a link or a drive that still half works, alone or beside a dead storage
+//! server.
 //!
-//! The cluster has to cope with these by itself. So a partial failure is not ended on a timer alone: it lasts until
-//! the status has named the faulty part and every chain has all its copies again.
+//! The cluster has to cope with these by itself. So a partial failure is not ended on a timer alone: it lasts
+//! until the status has named the faulty part and every chain has all its copies again.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;

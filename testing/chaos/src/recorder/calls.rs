@@ -189,8 +189,8 @@ impl Drop for File<'_> {
     }
 }
 
-/// Starts on a page boundary, or, every other time or so, anywhere. Until it is filled it holds bytes that are
-/// neither zeros nor any write's.
+/// Starts on a page boundary, or, every other time or so, anywhere. Until it is filled it holds bytes that
+/// are neither zeros nor any write's.
 struct Buffer {
     space: Vec<u8>,
     start: usize,

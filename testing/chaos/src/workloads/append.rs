@@ -3,12 +3,13 @@
 //! All hosts tail one of the files. A read makes appends durable, as a sync does, so the other file is seldom
 //! read or synced. Whenever a fault comes, some of its appends have therefore returned and are on no disk.
 //!
-//! A third file gets small records too, and every two seconds one of 1 to 16 MiB from all hosts at once. Those go
-//! straight to the chains, so a fault finds records that are written behind others that are not. One host tails it.
+//! A third file gets small records too, and every two seconds one of 1 to 16 MiB from all hosts at once.
+//! Those go straight to the chains, so a fault finds records that are written behind others that are not. One
+//! host tails it.
 //!
-//! The audit's reading of the file is the reference. It must hold each record once, whole, and in an order that
-//! agrees with the clock. Every earlier reading must be a part of it, and must reach at least as far as the
-//! appends that had returned, and as the readings that had.
+//! The audit's reading of the file is the reference. It must hold each record once, whole, and in an order
+//! that agrees with the clock. Every earlier reading must be a part of it, and must reach at least as far as
+//! the appends that had returned, and as the readings that had.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};

@@ -1,7 +1,8 @@
 //! Every host publishes files under one name, by write, fsync or close, and rename; and opens that name.
 //!
-//! The name must be a linearizable register, written by the renames and read by the opens. Whatever was opened
-//! must be whole, and must stay so for as long as it is open, though another host replaces or unlinks it.
+//! The name must be a linearizable register, written by the renames and read by the opens. Whatever was
+//! opened must be whole, and must stay so for as long as it is open, though another host replaces or unlinks
+//! it.
 
 use std::collections::{HashMap, VecDeque};
 

@@ -1,9 +1,10 @@
-//! Every mount has a word of its own in each of two chunks. It changes those, and watches the others' through a mapping.
+//! Every mount has a word of its own in each of two chunks. It changes those, and watches the others' through
+//! a mapping.
 //!
 //! Each word must be a linearizable register, as in [`overwrite`]. So a mapping must be current after
-//! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never refreshed
-//! by an `open`. They may lag by [`MAX_LAG`], not counting the time for which their host was hit. The fourth file is
-//! watched with plain reads, which the mount's cache answers.
+//! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never
+//! refreshed by an `open`. They may lag by [`MAX_LAG`], not counting the time for which their host was hit.
+//! The fourth file is watched with plain reads, which the mount's cache answers.
 
 use std::ops::Range;
 
@@ -27,21 +28,24 @@ const FILES: [(&str, Mapped, Mapped); 4] = [
     ("mappings/cached", Mapped::No, Mapped::No),
 ];
 const PAGE: u64 = 4096;
-/// The documents say a little over a second. Dropping a page can also wait for a read that a fault has stalled.
+/// The documents say a little over a second. Dropping a page can also wait for a read that a fault has
+/// stalled.
 const MAX_LAG: Time = 10 * SECOND;
-/// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's pause,
-/// after another host has been given the file.
+/// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's
+/// pause, after another host has been given the file.
 const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
 
 fn start(recorder: &'static Recorder) -> Outcome {
     for (index, (path, changed, watched)) in (0..).zip(FILES) {
         recorder.open(0, path, plain(Access::Create))?.truncate(2 * CHUNK)?;
-        // A host that writes gives up its cached lease, and would then have nothing to go stale when it is hit.
+        // A host that writes gives up its cached lease, and would then have nothing to go stale when it is
+        // hit.
         for host in recorder.mounts().filter(|host| changed != Mapped::No || recorder.spared().contains(host))
         {
             recorder.spawn(move |random| {
-                // A store includes its `msync`. A synced write cannot be excused as lost if no watcher ever sees it. But
-                // a sync sets the file's time, and then the kernel drops the pages by itself at the next `open`.
+                // A store includes its `msync`. A synced write cannot be excused as lost if no watcher ever
+                // sees it. But a sync sets the file's time, and then the kernel drops the pages by itself at
+                // the next `open`.
                 let is_reopened = (changed, watched) == (Mapped::No, Mapped::Reopened);
                 let flush = if is_reopened { Flush::OnRequest } else { Flush::Always };
                 let mode = Mode { mapped: changed, flush, ..plain(Access::Update) };

@@ -1,7 +1,7 @@
 //! One thread changes a file's mode, now through one host and now another, while all look on and some write.
 //!
-//! Every `stat` and `fstat` must give a mode that the file had at some moment of the call. The writes are there
-//! because a kernel ignores what it is told about a file that is being written.
+//! Every `stat` and `fstat` must give a mode that the file had at some moment of the call. The writes are
+//! there because a kernel ignores what it is told about a file that is being written.
 
 use rand::RngExt;
 

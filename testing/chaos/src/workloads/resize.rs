@@ -1,4 +1,5 @@
-//! One thread writes, appends to and truncates a file, now through one host and now another, while all look on.
+//! One thread writes, appends to and truncates a file, now through one host and now another, while all look
+//! on.
 //!
 //! Every size and every read must be that of a state which the file could have had at the time. So truncated
 //! bytes never return, and holes read as zeros. The action is near chunk boundaries, and each call keeps to

@@ -3,8 +3,8 @@
 //! Each slice is written once, made durable in one of the five ways, and read back through another host. The
 //! audit reads every slice again: neither a neighbour's write nor the crash may have disturbed it.
 //!
-//! Short slices are written through. Long ones are written in several calls, which a host buffers under range leases,
-//! and another host often reads one of those back before anything has been synced.
+//! Short slices are written through. Long ones are written in several calls, which a host buffers under range
+//! leases, and another host often reads one of those back before anything has been synced.
 
 use std::collections::HashMap;
 use std::ops::Range;

@@ -1,8 +1,8 @@
 //! Mappings for programs that test several mounts at once.
 //!
 //! `mmap` and page faults can wait for a mount while they hold their process's memory lock. That would stop the threads
-//! which use other mounts, and any that the mount itself is waiting for. So each mount's mappings live in a process of
-//! their own, which is sent the open file and then serves each mapping over a socket.
+//! which use other mounts, and any that the mount itself is waiting for. So each mount's mappings live in a
+//! process of their own, which is sent the open file and then serves each mapping over a socket.
 
 mod region;
 

@@ -19,7 +19,8 @@ pub struct Region {
 }
 
 impl Region {
-    /// A private mapping that is never stored to follows its file as a shared one does, and works before Linux 6.6.
+    /// A private mapping that is never stored to follows its file as a shared one does, and works before
+    /// Linux 6.6.
     pub fn new(file: impl AsFd, is_writable: bool) -> Result<Self> {
         let scratch = memfd_create("mapping", MemfdFlags::CLOEXEC)?.into();
         let (protection, flags) = match is_writable {

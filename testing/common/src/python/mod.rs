@@ -1,7 +1,7 @@
 //! A Python process that makes file system calls for a harness, through Catena's package.
 //!
-//! Each call goes over a Unix socket to `host.py`, whose methods name the calls. The harness times a call on its own
-//! side, so the recorded interval grows by the round trip and still contains the real call.
+//! Each call goes over a Unix socket to `host.py`, whose methods name the calls. The harness times a call on
+//! its own side, so the recorded interval grows by the round trip and still contains the real call.
 
 use std::io::{BufRead, BufReader, Error, Read, Result, Write};
 use std::os::unix::net::UnixStream;
@@ -12,10 +12,12 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-/// The line that the process prints once its socket accepts connections. It connects to the cluster after that.
+/// The line that the process prints once its socket accepts connections. It connects to the cluster after
+/// that.
 pub const LISTENING: &str = "listening";
 
-/// The command that starts a host. `options` are keywords for `catena.Client`. The host ends with its standard input.
+/// The command that starts a host. `options` are keywords for `catena.Client`. The host ends with its
+/// standard input.
 pub fn command(
     interpreter: &Path,
     socket: &Path,
@@ -41,7 +43,8 @@ pub struct Stat {
 
 /// A connection to a host. It has one thread there, and at most one open file.
 ///
-/// A call fails with the errno that the package raised. If the host is gone it fails with `ENOTCONN`, as on a mount.
+/// A call fails with the errno that the package raised. If the host is gone it fails with `ENOTCONN`, as on a
+/// mount.
 pub struct Connection(UnixStream);
 
 impl Connection {

@@ -1,7 +1,8 @@
 //! Checks that a round's history is linearizable. Nothing here does any I/O.
 //!
-//! A history is linearizable exactly if each object's part of it is. So each call is cut into the steps that it
-//! takes on the directory, and on one file's contents and attributes, and each of those is searched by itself.
+//! A history is linearizable exactly if each object's part of it is. So each call is cut into the steps that
+//! it takes on the directory, and on one file's contents and attributes, and each of those is searched by
+//! itself.
 //!
 //! Only a *frail* host, which faults may silence for longer than its lease, may get errors. Its writes since
 //! its descriptor's last sync are then *optional*. They must still take effect during their calls, so one

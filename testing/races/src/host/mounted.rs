@@ -63,7 +63,8 @@ impl Folder for Directory {
         flags.set(OFlags::TRUNC, opening.truncate);
         flags.set(OFlags::SYNC, opening.sync);
         let file = rustix::fs::open(self.path.join(name), flags, Mode::from_raw_mode(PERMISSIONS.into()))?;
-        // A real `fstat` would refresh the size that the kernel remembers, and so hide what comes of a stale one.
+        // A real `fstat` would refresh the size that the kernel remembers, and so hide what comes of a stale
+        // one.
         let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let inode = rustix::fs::statx(&file, "", unasked, StatxFlags::INO)?.stx_ino;
         Ok(Box::new(Descriptor {

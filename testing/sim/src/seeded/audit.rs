@@ -22,7 +22,8 @@ pub struct Destruction {
     targets: BTreeMap<TargetId, Destroyed>,
     /// Chains that may have no copy left.
     endangered: BTreeSet<ChainId>,
-    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has unreconciled replicas.
+    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has
+    /// unreconciled replicas.
     rolled_back: Option<TargetId>,
 }
 
@@ -232,7 +233,7 @@ impl Cluster {
             self.world.coverage.add(Path::ChainLost, !std::mem::replace(&mut file.is_lost, true));
         }
         if let Some(chain) = chains.iter().find(|chain| !self.is_fully_replicated(chain)) {
-            return Some(format!("{chain:?} to be whole"));
+            return Some(format!("{chain:?} to be fully replicated"));
         }
         self.clients.iter_mut().for_each(|client| client.wind_down(&self.world));
         if let Some(client) = self.clients.iter().position(|client| !client.is_done()) {

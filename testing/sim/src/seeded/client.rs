@@ -1,5 +1,6 @@
 //! A client that does one operation at a time, retries it until it knows the outcome, and writes down what it
-//! saw. Its reads go through the production [`Coalescer`], which some clients have in common as a mount's threads do.
+//! saw. Its reads go through the production [`Coalescer`], which some clients have in common as a mount's
+//! threads do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

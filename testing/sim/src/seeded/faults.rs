@@ -25,8 +25,8 @@ pub enum Fault {
     /// Every server at once, and perhaps the managers. Each comes back in its own time.
     PowerLoss,
     Pause,
-    /// A server and the leading manager share a machine, which dies, freezes or is cut off. Perhaps the store's own
-    /// leader was on it too.
+    /// A server and the leading manager share a machine, which dies, freezes or is cut off. Perhaps the
+    /// store's own leader was on it too.
     Machine,
     /// The nodes fall into two sides.
     Split,
@@ -49,7 +49,8 @@ pub enum Fault {
     Wipe,
     /// Puts back a copy of a drive that was taken at an earlier fault.
     OldCopy,
-    /// Copies a drive, and a moment later cuts the power and puts the copy back. Only for scenarios made for it.
+    /// Copies a drive, and a moment later cuts the power and puts the copy back. Only for scenarios made for
+    /// it.
     RecentCopy,
     /// A server is destroyed and never replaced.
     Retire,
@@ -337,7 +338,8 @@ impl Cluster {
         }
     }
 
-    /// Only a copy from before the commit sequence that the manager has on record, which it must therefore recognise.
+    /// Only a copy from before the commit sequence that the manager has on record, which it must therefore
+    /// recognise.
     fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
         let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
         let (id, backup_sequence) =
@@ -346,7 +348,7 @@ impl Cluster {
         if recorded_sequence > backup_sequence && self.may_destroy(&[id]) {
             self.crash(Node::Server(server), span);
             let bay = &mut self.servers[server].bays[bay];
-            let mut backup = bay.backup.take().expect("it has a mark");
+            let mut backup = bay.backup.take().expect("the bay has a backup");
             backup.is_full = false;
             bay.continuity_token += 1;
             bay.target.drive = backup.clone();

@@ -54,7 +54,7 @@ pub enum StoreAnswer {
     Noted,
 }
 
-/// What a standby reads of the office.
+/// What a standby reads about the current leader.
 #[derive(Clone, Copy, Debug)]
 pub struct View {
     term: u64,
@@ -160,7 +160,7 @@ pub struct Manager {
     node: Node,
     watch: Watch,
     standby: StandbyLiveness,
-    /// Nothing until the process first needs it.
+    /// `None` until the process first needs it.
     check_ins: Option<CheckIns>,
     bid_tracker: BidTracker,
     leadership: Option<Leadership>,

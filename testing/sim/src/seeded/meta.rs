@@ -1,7 +1,7 @@
 //! The production [`Volume`] with one file in it, and a model of its collector.
 //!
-//! It never fails, answers at once, and its clock stands still. Leases and failovers have a simulation of their
-//! own, beside the volume.
+//! It never fails, answers at once, and its clock stands still. Leases and failovers have a simulation of
+//! their own, beside the volume.
 
 use std::collections::BTreeSet;
 
@@ -63,8 +63,9 @@ impl Meta {
         self.call(Operation::Commit(commit));
     }
 
-    /// What should be deleted: the chunks that are listed, and those that a sweep of the chains finds. The owner
-    /// never dies, so a sweep may find only copies that were listed too, and landed after their deletion.
+    /// What should be deleted: the chunks that are listed, and those that a sweep of the chains finds. The
+    /// owner never dies, so a sweep may find only copies that were listed too, and landed after their
+    /// deletion.
     pub fn garbage(&mut self, ledger: &Ledger) -> Result<BTreeSet<Place>, String> {
         let listed = self.volume.garbage(GarbageCursor::default(), usize::MAX).chunks;
         let mut garbage: BTreeSet<_> = listed.into_iter().map(|(_, chain, chunk)| (chain, chunk)).collect();

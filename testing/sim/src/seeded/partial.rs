@@ -24,14 +24,16 @@ pub const STORM: Duration = Duration::from_secs(22);
 
 pub const PROBE_US: u64 = 10_000;
 const BAD_LINK_SLOWNESS: u64 = 1000;
-/// Percentages of packets lost: by a bad link or path, by a full link, and by a link with far more demand than it carries.
+/// Percentages of packets lost: by a bad link or path, by a full link, and by a link with far more demand
+/// than it carries.
 const BAD_LOSS: u32 = 30;
 const FULL_LOSS: u32 = 2;
 const OVERLOADED_LOSS: u32 = 25;
 /// What a full link carries between two heartbeats.
 const FULL_LINK_BYTES: u64 = 40 << 20;
 
-/// The first server is the faulty one, the second is the other end of a partition, and the last is the one that dies.
+/// The first server is the faulty one, the second is the other end of a partition, and the last is the one
+/// that dies.
 const FAULTY: usize = 0;
 const NEIGHBOUR: usize = 1;
 

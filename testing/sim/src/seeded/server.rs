@@ -72,7 +72,8 @@ impl Bay {
         if self.is_slow { SLOWNESS } else { 1 }
     }
 
-    /// Simulated chunks are too few and too small to give a drive a service time, so it reports a steady load.
+    /// Simulated chunks are too few and too small to give a drive a service time, so it reports a steady
+    /// load.
     fn count_load(&mut self) {
         let busy_us = HEARTBEAT_INTERVAL.as_micros() as u64;
         self.stalled_us = if self.is_hung { self.stalled_us + busy_us } else { 0 };

@@ -130,7 +130,8 @@ pub struct World {
     pub bad_links: [bool; MAX_SERVERS],
     /// Two servers that lose as many packets to each other, and none to the rest.
     pub bad_path: Option<[Node; 2]>,
-    /// For each server whose link is full, the percentage of packets that its queue drops. Only probes are slowed by it.
+    /// For each server whose link is full, the percentage of packets that its queue drops. Only probes are
+    /// slowed by it.
     pub full_links: [Option<u32>; MAX_SERVERS],
     is_traced: bool,
     machines: [Machine; MAX_NODES],
@@ -265,8 +266,9 @@ impl World {
         }
         // A client's request is duplicated only by its own retries, or it could never be sure of a refusal.
         let may_repeat = self.is_stormy && !matches!(packet, Packet::Request(..));
-        let twin = (may_repeat && self.dice.percent(self.scenario.duplicate_percent)).then(|| packet.clone());
-        for packet in twin.into_iter().chain([packet]) {
+        let duplicate =
+            (may_repeat && self.dice.percent(self.scenario.duplicate_percent)).then(|| packet.clone());
+        for packet in duplicate.into_iter().chain([packet]) {
             let mut delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
             if self.is_lossy(from, to) {
                 let is_bulk = matches!(&packet, Packet::Peer(_, payload) if !payload.bytes().is_empty());

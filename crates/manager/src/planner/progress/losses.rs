@@ -1,7 +1,8 @@
-//! Finds the links and paths that lose packets, from the share of its TCP segments that each server has to send again.
+//! Finds the links and paths that lose packets, from the share of its TCP segments that each server has to
+//! send again.
 //!
-//! A full link loses packets too, so a high share proves nothing alone. Loss counts only where congestion does not
-//! explain it:
+//! A full link loses packets too, so a high share proves nothing alone. Loss counts only where congestion
+//! does not explain it:
 //!
 //! | Part | What it loses | Is compared with |
 //! |---|---|---|
@@ -55,7 +56,8 @@ pub(super) struct Flow {
     pub segments: Segments,
 }
 
-/// One server's flows, with the neighbour at the other end of each: first those that it sends, then those that it receives.
+/// One server's flows, with the neighbour at the other end of each: first those that it sends, then those
+/// that it receives.
 type Directions = [Vec<(ServerId, Segments)>; 2];
 
 /// The parts that lose far more packets than their peers.

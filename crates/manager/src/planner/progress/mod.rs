@@ -1,6 +1,7 @@
 //! Finds the parts that are up but give their users too little progress, and keeps them out of the chains.
 //!
-//! A [`Part`] is a drive, a server's link, or the path between two servers. All three go through the same stages:
+//! A [`Part`] is a drive, a server's link, or the path between two servers. All three go through the same
+//! stages:
 //!
 //! 1. **Suspicion** (`symptoms`, `partitions`, `losses`). Real traffic does worse on the part than on its
 //!    peers. That is quick to detect and often wrong, so a suspicion costs little: at most, clients prefer
@@ -40,7 +41,8 @@ use super::record::{Membership, ServerId};
 /// How long a part must be under suspicion before a failed trial takes it out.
 const VERDICT_AFTER: Duration = Duration::from_secs(2);
 const MIN_EXCLUSION: Duration = Duration::from_secs(4);
-/// A dead server usually restarts with its data, so its chains wait minutes for it. A faulty part seldom recovers.
+/// A dead server usually restarts with its data, so its chains wait minutes for it. A faulty part seldom
+/// recovers.
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
 
 /// The good trials in a row that end an exclusion.
@@ -75,8 +77,8 @@ impl Part {
 pub(super) enum Verdict {
     /// Writes still get through, so it stays in a chain that would otherwise have too few copies.
     Slow,
-    /// It moves less than one chunk in two seconds, or loses so many packets that any transfer may take that long. Its
-    /// chains cannot write with it, so it leaves them all.
+    /// It moves less than one chunk in two seconds, or loses so many packets that any transfer may take that
+    /// long. Its chains cannot write with it, so it leaves them all.
     Stalled,
 }
 
@@ -89,7 +91,8 @@ pub(super) struct Suspects {
     silences: BTreeMap<(ServerId, ServerId), SilenceReport>,
     /// The servers that leave chains because of a faulty path.
     blamed: BTreeSet<ServerId>,
-    /// The parts that are losing far more packets than their peers at the moment, and since when they have without a break.
+    /// The parts that are losing far more packets than their peers at the moment, and since when they have
+    /// without a break.
     lossy: BTreeMap<Part, (Loss, Moment)>,
     last_probe: u64,
 }
@@ -189,8 +192,8 @@ impl Planner {
         }
     }
 
-    /// A restart explains why a server's heartbeats were late. A path to a dead server cannot be tried, and must not
-    /// count against its other end for ever.
+    /// A restart explains why a server's heartbeats were late. A path to a dead server cannot be tried, and
+    /// must not count against its other end for ever.
     pub(super) fn forget_old_suspicions(&mut self) {
         let is_gone = |part: &Part, suspect: &mut Suspect| match *part {
             Part::Drive(id) => !self.fleet.targets.contains_key(&id),
@@ -246,7 +249,8 @@ impl Planner {
             (suspect.finding, suspect.has_stalled, suspect.good_trials) =
                 (failure.finding, failure.is_stalled, 0);
         }
-        // Bad luck, or a server that was frozen for a moment, can fail one network trial. A second shows that it lasts.
+        // Bad luck, or a server that was frozen for a moment, can fail one network trial. A second shows that
+        // it lasts.
         let is_repeated = match part {
             Part::Drive(_) => true,
             Part::Path(..) if failure.is_unreachable => true,
@@ -324,7 +328,8 @@ impl Planner {
         }
     }
 
-    /// Whether a chain should stop counting on this target, as it or its path to a member has been faulty for too long.
+    /// Whether a chain should stop counting on this target, as it or its path to a member has been faulty for
+    /// too long.
     pub(super) fn is_due_for_replacement(&self, target: &Target, members: &[Membership]) -> bool {
         let path = |membership: &Membership| {
             Part::path(target.record.server, self.fleet.targets[&membership.target].record.server)

@@ -284,7 +284,8 @@ impl Planner {
     }
 
     /// A lossy part fails whatever the controls do, since on full links they are as slow as its own probes.
-    /// The probes still matter: a full queue can starve one connection, and their eight new ones even that out.
+    /// The probes still matter: a full queue can starve one connection, and their eight new ones even that
+    /// out.
     fn evaluate_loss(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Option<Failure> {
         let (loss, since) = self.suspects.lossy.get(&part).filter(|_| trial.moves_data)?;
         let is_quick = |probe: &Probe| probe.elapsed_us < HARMLESS_NETWORK_PROBE_US;
@@ -330,7 +331,8 @@ impl Planner {
             let has_had_time = |control: &Probe| control.is_finished || control.elapsed_us >= best.elapsed_us;
             return match best.is_finished && controls.iter().all(has_had_time) {
                 false => Outcome::Undecided,
-                // Controls on full links can be as slow as a bad link that is idle, so matching them proves nothing.
+                // Controls on full links can be as slow as a bad link that is idle, so matching them proves
+                // nothing.
                 true if best.moved_bytes >= PROBE_BYTES.into() => Outcome::Good,
                 true => Outcome::Exempt,
             };
@@ -369,8 +371,8 @@ impl Planner {
         }
     }
 
-    /// Whether other traffic explains a slow probe. Such a part is not at fault, and its load would only follow its
-    /// chains elsewhere.
+    /// Whether other traffic explains a slow probe. Such a part is not at fault, and its load would only
+    /// follow its chains elsewhere.
     fn is_busy(&self, part: Part, trial: &Trial, peer_service_time: u64) -> bool {
         let ends = match part {
             Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], peer_service_time),
@@ -390,7 +392,8 @@ impl Planner {
         own.iter().any(|end| link_service_time(end) / full_service_time < EXCLUDED_SLOWNESS)
     }
 
-    /// A drive's probe counts all that the drive moves meanwhile, except the reads that may have come from memory.
+    /// A drive's probe counts all that the drive moves meanwhile, except the reads that may have come from
+    /// memory.
     fn is_swamped_by_reads(&self, target: &Target, peer_service_time: u64) -> bool {
         let reads = target.report.rates.read_bytes;
         let median_reads =

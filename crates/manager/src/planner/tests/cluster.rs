@@ -272,8 +272,10 @@ impl Cluster {
         let note = ReplicaNote { chain: id, version: self.committed[&id].version, note };
         let chain = &self.committed[&id];
         let mut memberships = chain.members.iter().copied().chain(chain.joiner.map(|joiner| joiner.member));
-        let target =
-            memberships.find(|member| self.owners[&member.target] == index).expect("it has a seat").target;
+        let target = memberships
+            .find(|member| self.owners[&member.target] == index)
+            .expect("the node is in the chain")
+            .target;
         self.nodes[index].notes.push((target, note));
     }
 

@@ -84,7 +84,8 @@ fn all_serve_reads(cluster: &Cluster) -> bool {
     cluster.chains().iter().all(|chain| !chain.members.is_empty() && !chain.withholds_reads)
 }
 
-/// Six servers lose power, and all return but the last two members of `CHAIN`. Returns its members as they were.
+/// Six servers lose power, and all return but the last two members of `CHAIN`. Returns its members as they
+/// were.
 fn head_returns_first(is_copy: bool) -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::of(6);
     let members: [usize; 3] = cluster.members(CHAIN).try_into().unwrap();
@@ -328,7 +329,8 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     cluster.restart(middle);
     cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
     cluster.set([head, middle], State::Killed);
-    // The head has lost all that was written since the first outage, so the chain looks as if it had been idle.
+    // The head has lost all that was written since the first outage, so the chain looks as if it had been
+    // idle.
     cluster.nodes[head].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
     cluster.restart(head);
     cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [head]);
