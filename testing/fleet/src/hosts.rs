@@ -1,4 +1,4 @@
-//! A process of clients. It takes one [`OrderAppend`] from each line of its input, and answers with a
+//! A process of clients. It takes one [`Order`] from each line of its input, and answers with a
 //! [`Stats`].
 //!
 //! Linux allows 32,768 threads by default, too few to give each client one more. So calls run on a pool that
