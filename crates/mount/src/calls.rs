@@ -13,9 +13,10 @@ use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller;
 use crate::metrics::{Metrics, kind_of};
 
-const FIRST_LOOK: Duration = Duration::from_millis(2);
-const MAX_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The table of requests that are being served.
 #[derive(Default)]
 pub struct Calls {
     table: Mutex<Table>,
@@ -32,7 +33,7 @@ struct Entry {
     header: InHeader,
     began: Instant,
     interrupt: Interrupt,
-    /// Ended for good, and not merely asked to give back its buffer.
+    /// The call must fail. An interrupt without this flag only asks a read to give back its memory and start again.
     cancelled: bool,
     may_yield: bool,
 }
@@ -44,7 +45,7 @@ impl Entry {
     }
 }
 
-/// One request's place in the table.
+/// One request's entry in the table, which is removed when this is dropped.
 pub struct Call<'calls> {
     calls: &'calls Calls,
     unique: u64,
@@ -67,17 +68,17 @@ impl Calls {
     /// Follows a request whose caller has a signal until it ends or is cancelled: the kernel reports only
     /// the first signal, and a later one may be fatal. Returns whether there was such a request.
     pub fn watch_signalled(&self, unique: u64) -> bool {
-        let mut pause = FIRST_LOOK;
+        let mut pause = MIN_POLL_INTERVAL;
         loop {
             std::thread::sleep(pause);
             let Some(header) = self.table.lock().entries.get(&unique).map(|entry| entry.header) else {
-                return pause > FIRST_LOOK;
+                return pause > MIN_POLL_INTERVAL;
             };
             if header.opcode == opcode::SETLKW || caller::is_dying(header.pid) {
                 self.table.lock().entries.entry(unique).and_modify(Entry::cancel);
                 return true;
             }
-            pause = MAX_LOOK_INTERVAL.min(pause * 2);
+            pause = MAX_POLL_INTERVAL.min(pause * 2);
         }
     }
 
@@ -102,7 +103,7 @@ impl Calls {
         table.entries.values_mut().for_each(Entry::cancel);
         drop(table);
         while !self.table.lock().entries.is_empty() {
-            std::thread::sleep(FIRST_LOOK);
+            std::thread::sleep(MIN_POLL_INTERVAL);
         }
     }
 }

@@ -46,18 +46,20 @@ pub struct Config {
     /// Refuse every change
     #[arg(long)]
     pub read_only: bool,
-    /// Memory for the reads and writes that are being served; more callers wait their turn
+    /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,
     /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub mapping_copies_mib: u32,
-    /// Have the kernel cut reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
+    /// Have the kernel split reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
     /// Longer calls are then not atomic. For testing
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
     pub max_request_kib: Option<u32>,
+    /// The client library's options
     #[command(flatten)]
     pub client: catena_client::Config,
+    /// Where to serve metrics
     #[command(flatten)]
     pub monitor: catena_monitor::Config,
 }
@@ -69,7 +71,8 @@ enum StopReason {
     Failed(std::io::Error),
 }
 
-/// Calls `on_ready` once the mount works.
+/// Mounts, calls `on_ready`, and serves until the file system is unmounted or a signal arrives. Buffered writes are
+/// flushed before it returns.
 pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     catena_wire::prioritise_connections();
     let mount_point = MountPoint::prepare(&config.mount_point)?;
@@ -109,7 +112,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     }
 }
 
-/// The first signal ends the mount in good order. That waits for the cluster, so a second does not.
+/// The first signal unmounts and flushes, which waits for the cluster. A second signal exits at once.
 fn end_on_signal(end: mpsc::SyncSender<StopReason>) -> std::io::Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let watch = move || {

@@ -1,5 +1,5 @@
-//! A mount's metrics: what applications see, and what it takes to give them that. There are thousands of mounts,
-//! so requests fall into a few kinds.
+//! A mount's metrics: the latency and errors that applications see, and the client's counters. There are thousands
+//! of mounts, so requests are grouped into a few kinds to limit the number of time series.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub struct Metrics {
     errors: [AtomicU64; ERRORS.len()],
 }
 
-/// Nothing for requests that wait on purpose, or that no application waits for.
+/// The request's index in `KINDS`. `None` for requests that wait on purpose, or that no application waits for.
 pub fn kind_of(opcode: u32) -> Option<usize> {
     match opcode {
         SETLKW | INTERRUPT | FORGET | BATCH_FORGET | RELEASE | RELEASEDIR => None,

@@ -1,4 +1,4 @@
-//! Waiting on the processor, for what is about to happen.
+//! Busy-waiting for an event that is expected within microseconds.
 //!
 //! Waking a thread on an idle core takes tens of microseconds, in a virtual machine above all, and that is most of
 //! what a small request costs. So a thread that expects something within such a time spins, but only while cores
@@ -18,8 +18,8 @@ impl Spin {
         Self { until: Instant::now() + if has_spare_cores() { limit } else { Duration::ZERO } }
     }
 
-    /// Pauses for an instant. Returns false once the time is over.
-    pub fn goes_on(&self) -> bool {
+    /// Yields the processor once. Returns false once the time is over.
+    pub fn pause(&self) -> bool {
         // The caller that has just been answered is often woken on this very core.
         std::thread::yield_now();
         Instant::now() < self.until

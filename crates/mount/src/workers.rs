@@ -1,13 +1,13 @@
 //! The threads that receive and serve requests.
 //!
-//! Invariant: while the mount lives, some thread is receiving or about to. The last receiver to get a
-//! request calls another before it serves, so no number of blocked calls holds up a new one, short of
-//! `MAX_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
-//! buffer warm; other idle threads rest, and exit if they are not called.
+//! Invariant: while the mount lives, some thread is receiving or about to. When the last receiver gets a request, it
+//! wakes or starts another before it serves, so blocked calls never delay a new one, up to `MAX_THREADS`. Receivers
+//! are few, because the kernel uses them in rotation and each keeps a large buffer resident. Other idle threads are
+//! parked, and exit after `IDLE_TIMEOUT`.
 //!
-//! Using a small file by its path is a *run* of small requests, and waking a receiver for each would cost more than serving it. So
-//! after one of them a receiver *watches* for the next, without sleeping. That helps only if no receiver is
-//! asleep in the kernel, which would wake it all the same: during such a run, they are used up and not replaced.
+//! Using a small file by its path sends a *burst* of small requests, and waking a receiver for each would cost more
+//! than serving it. So after such a request a receiver spins for the next. That helps only if no receiver is asleep in
+//! the kernel, which would wake it all the same. During a burst, surplus receivers are therefore parked as they finish.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -23,36 +23,37 @@ use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
 use crate::fuse::{Device, Request};
-use crate::memory::{Held, Memory};
+use crate::memory::{HeldRequest, Memory};
 use crate::spin::Spin;
 
 pub const MAX_THREADS: usize = 4096;
 const MAX_RECEIVERS: usize = 6;
-const REST_LIMIT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough for a caller to wake, and come back with its next request.
-const WATCH_LIMIT: Duration = Duration::from_micros(150);
-const MAX_WATCHED_TRANSFERS: u32 = 3;
-const MAX_WATCHED_TRANSFER_BYTES: u32 = 128 << 10;
+const MAX_SPIN: Duration = Duration::from_micros(150);
+const MAX_SPIN_TRANSFERS: u32 = 3;
+const MAX_SPIN_TRANSFER_BYTES: u32 = 128 << 10;
 /// The widest read-ahead window that the mount gives to a file whose faults are scattered.
-const MAX_WATCHED_FAULT_BYTES: u32 = 64 << 10;
+const MAX_SPIN_FAULT_BYTES: u32 = 64 << 10;
 
+/// The thread pool that reads `/dev/fuse`. Each thread serves the request that it has read.
 pub struct Workers {
     device: Arc<Device>,
     adapter: Adapter,
     memory: Memory,
     calls: Arc<Calls>,
-    crew: Mutex<Crew>,
-    called: Condvar,
-    /// The receivers that are reading the device, or else the one that is looking at it.
+    counts: Mutex<ThreadCounts>,
+    receiver_wanted: Condvar,
+    /// The receivers that are blocked reading the device, or else the one that is polling it.
     readers: AtomicUsize,
-    /// Above zero while a run of small requests goes on, and there are cores to spare.
-    run_credit: AtomicU32,
+    /// Above zero during a burst of small requests, if there are cores to spare.
+    burst_credit: AtomicU32,
     end: SyncSender<StopReason>,
 }
 
-struct Crew {
+struct ThreadCounts {
     threads: usize,
-    /// Counts a thread from when it is called, not from when it arrives.
+    /// Counts a thread from when it is woken, not from when it starts to run.
     receivers: usize,
 }
 
@@ -64,11 +65,20 @@ impl Workers {
         calls: Arc<Calls>,
         end: SyncSender<StopReason>,
     ) -> std::io::Result<Arc<Self>> {
-        let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
-        let called = Condvar::new();
-        let (readers, run_credit) = Default::default();
-        let workers =
-            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, run_credit, end });
+        let counts = Mutex::new(ThreadCounts { threads: 1, receivers: 1 });
+        let receiver_wanted = Condvar::new();
+        let (readers, burst_credit) = Default::default();
+        let workers = Arc::new(Self {
+            device,
+            adapter,
+            memory,
+            calls,
+            counts,
+            receiver_wanted,
+            readers,
+            burst_credit,
+            end,
+        });
         workers.spawn().map(|()| workers)
     }
 
@@ -91,59 +101,58 @@ impl Workers {
 
     fn work(self: &Arc<Self>) -> Result<Option<StopReason>> {
         while self.await_request() {
-            let mut inbox = self.memory.inboxes.take()?;
-            let received = self.device.receive(&mut inbox);
+            let mut buffer = self.memory.buffers.take()?;
+            let received = self.device.receive(&mut buffer);
             self.readers.fetch_sub(1, SeqCst);
             let Some(length) = received? else { return Ok(Some(StopReason::Unmounted)) };
-            let request = Request::parse(&inbox[..length])?;
+            let request = Request::parse(&buffer[..length])?;
             let header = request.header;
             self.note_request(request);
-            let held = self.memory.hold(inbox, length);
+            let held = self.memory.hold(buffer, length);
             self.stop_receiving();
             self.serve(header, held);
-            if !self.await_turn() {
+            if !self.rejoin_receivers() {
                 break;
             }
         }
         Ok(None)
     }
 
-    /// A file's first few small reads or writes belong to the run that opened it. Streams of them are slower if watched.
-    /// Scattered page faults make a run of their own, because their caller waits for each.
+    /// A file's first few small reads or writes belong to the burst that opened it. Spinning slows longer streams.
+    /// Scattered page faults count as a burst, because their caller waits for each.
     fn note_request(&self, Request { header, mut arguments }: Request) {
         use opcode::*;
-        let is_small = |transfer: TransferIn| transfer.size <= MAX_WATCHED_TRANSFER_BYTES;
-        let is_scattered_fault = |read: TransferIn| {
-            read.transfer_flags & READ_LOCKOWNER == 0 && read.size <= MAX_WATCHED_FAULT_BYTES
-        };
+        let is_small = |transfer: TransferIn| transfer.size <= MAX_SPIN_TRANSFER_BYTES;
+        let is_scattered_fault =
+            |read: TransferIn| read.transfer_flags & READ_LOCKOWNER == 0 && read.size <= MAX_SPIN_FAULT_BYTES;
         let credit = match header.opcode {
             LOOKUP | GETATTR | READLINK | OPEN | CREATE | IOCTL | FLUSH | RELEASE | UNLINK | FORGET
             | OPENDIR | READDIR | RELEASEDIR
                 if has_spare_cores() =>
             {
-                MAX_WATCHED_TRANSFERS + 1
+                MAX_SPIN_TRANSFERS + 1
             }
             READ if arguments.clone().take().is_ok_and(is_scattered_fault) && has_spare_cores() => 1,
             READ | WRITE if arguments.take().is_ok_and(is_small) => {
-                self.run_credit.load(SeqCst).saturating_sub(1)
+                self.burst_credit.load(SeqCst).saturating_sub(1)
             }
             _ => 0,
         };
-        self.run_credit.store(credit, SeqCst);
+        self.burst_credit.store(credit, SeqCst);
     }
 
-    /// Returns once this receiver is among the readers, or false if it has rested until it may exit.
+    /// Returns true once this receiver is counted in `readers`, or false if it was parked until it timed out.
     fn await_request(&self) -> bool {
-        while self.run_credit.load(SeqCst) > 0 {
-            if self.watch() {
+        while self.burst_credit.load(SeqCst) > 0 {
+            if self.spin_for_request() {
                 return true;
             }
-            let mut crew = self.crew.lock();
-            if crew.receivers == 1 {
+            let mut counts = self.counts.lock();
+            if counts.receivers == 1 {
                 break;
             }
-            crew.receivers -= 1;
-            if !self.rest(&mut crew) {
+            counts.receivers -= 1;
+            if !self.park(&mut counts) {
                 return false;
             }
         }
@@ -152,15 +161,15 @@ impl Workers {
     }
 
     /// Returns true, as the only reader, if a request has come.
-    fn watch(&self) -> bool {
-        let spin = Spin::up_to(WATCH_LIMIT);
+    fn spin_for_request(&self) -> bool {
+        let spin = Spin::up_to(MAX_SPIN);
         while self.readers.compare_exchange(0, 1, SeqCst, SeqCst).is_err() {
-            if self.readers.load(SeqCst) > 1 || !spin.goes_on() {
+            if self.readers.load(SeqCst) > 1 || !spin.pause() {
                 return false;
             }
         }
         while !self.device.is_ready() {
-            if !spin.goes_on() {
+            if !spin.pause() {
                 self.readers.fetch_sub(1, SeqCst);
                 return false;
             }
@@ -168,7 +177,7 @@ impl Workers {
         true
     }
 
-    fn serve(&self, header: InHeader, held: Held) {
+    fn serve(&self, header: InHeader, held: HeldRequest) {
         let Some(mut call) = self.calls.begin(header) else {
             return self.device.reply(header.unique, Err(Errno::NOTCONN));
         };
@@ -193,33 +202,33 @@ impl Workers {
     }
 
     fn stop_receiving(self: &Arc<Self>) {
-        let mut crew = self.crew.lock();
-        if crew.receivers > 1 {
-            crew.receivers -= 1;
-        } else if self.called.notify_one() {
-            // A resting thread takes over this one's place.
-        } else if crew.threads < MAX_THREADS && self.spawn().is_ok() {
-            crew.threads += 1;
+        let mut counts = self.counts.lock();
+        if counts.receivers > 1 {
+            counts.receivers -= 1;
+        } else if self.receiver_wanted.notify_one() {
+            // A parked thread becomes the receiver.
+        } else if counts.threads < MAX_THREADS && self.spawn().is_ok() {
+            counts.threads += 1;
         } else {
-            crew.receivers = 0;
+            counts.receivers = 0;
         }
     }
 
     /// Returns whether this thread is to receive again.
-    fn await_turn(&self) -> bool {
-        let mut crew = self.crew.lock();
-        if crew.receivers >= MAX_RECEIVERS {
-            return self.rest(&mut crew);
+    fn rejoin_receivers(&self) -> bool {
+        let mut counts = self.counts.lock();
+        if counts.receivers >= MAX_RECEIVERS {
+            return self.park(&mut counts);
         }
-        crew.receivers += 1;
+        counts.receivers += 1;
         true
     }
 
-    /// Returns whether this thread was called to receive.
-    fn rest(&self, crew: &mut MutexGuard<'_, Crew>) -> bool {
+    /// Sleeps until a receiver is needed, and returns true, or until the idle timeout.
+    fn park(&self, counts: &mut MutexGuard<'_, ThreadCounts>) -> bool {
         // These waits never wake by chance, and one that `notify_one` counted does not time out.
-        let is_called = !self.called.wait_for(crew, REST_LIMIT).timed_out();
-        crew.threads -= usize::from(!is_called);
-        is_called
+        let is_woken = !self.receiver_wanted.wait_for(counts, IDLE_TIMEOUT).timed_out();
+        counts.threads -= usize::from(!is_woken);
+        is_woken
     }
 }

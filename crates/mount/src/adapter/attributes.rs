@@ -17,11 +17,11 @@ const MAX_NAME_BYTES: u32 = 255;
 const NANOSECONDS: i128 = 1_000_000_000;
 
 /// Inode numbers are never reused, so the generation stays zero.
-pub fn entry_as(node: u64, attributes: Attributes) -> Vec<u8> {
+pub fn entry_reply(node: u64, attributes: Attributes) -> Vec<u8> {
     encode(EntryOut { node, attr: attr(attributes), ..EntryOut::default() })
 }
 
-pub fn alone(attributes: Attributes) -> Vec<u8> {
+pub fn attr_reply(attributes: Attributes) -> Vec<u8> {
     encode(AttrOut { attr: attr(attributes), ..AttrOut::default() })
 }
 
@@ -96,7 +96,7 @@ impl Adapter {
         let attributes = self.client.setattr(inode, handle, changes).errno()?;
         self.unprivileged.note_change(&attributes);
         self.files.note_forced_update(node, &attributes);
-        Ok(alone(attributes))
+        Ok(attr_reply(attributes))
     }
 
     pub(super) fn statfs(&self, inode: InodeId) -> Result<Vec<u8>> {
@@ -156,7 +156,7 @@ fn supported(name: &[u8]) -> Result<&[u8]> {
     if known && name != FILE_CAPABILITIES { Ok(name) } else { Err(Errno::OPNOTSUPP) }
 }
 
-/// No room at all asks how much is needed.
+/// Returns the value if it fits. A capacity of zero asks for its length instead.
 fn fit(value: Vec<u8>, capacity: XattrSize) -> Result<Vec<u8>> {
     match capacity.size as usize {
         0 => Ok(encode(XattrSize { size: value.len() as u32, ..capacity })),

@@ -13,7 +13,7 @@ use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
 use crate::kernel::baselines;
 use crate::kernel::write_kind::Received;
-use crate::memory::{Filled, Memory};
+use crate::memory::{Memory, ReadData};
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
 const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
@@ -27,19 +27,19 @@ pub fn opened(Handle(handle): Handle) -> OpenOut {
 }
 
 impl Adapter {
-    /// Opens a file that the kernel has looked up, and so does not take for new.
+    /// Serves `OPEN`, which the kernel sends for an existing file after a lookup and a permission check.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
-        // The kernel starts over, and is shown a node that has nothing to ignore, or the one that has the pages.
+        // The kernel starts over, and its lookup gets either a new node or the node that has the pages.
         self.programs.check_open(inode, request.flags)?;
         let is_retry = self.retries.take(header.pid, node);
-        if self.files.may_have_misjudged(node, header.uid) {
+        if self.files.may_have_stale_permissions(node, header.uid) {
             return Err(self.retries.request(header.pid, None));
         }
-        if !is_retry && let Some(heir) = self.files.hand_over(inode, node, header.uid) {
-            return Err(self.retries.request(header.pid, Some(heir)));
+        if !is_retry && let Some(successor) = self.files.transfer_dentry(inode, node, header.uid) {
+            return Err(self.retries.request(header.pid, Some(successor)));
         }
-        let is_alone = self.files.settle(node, || self.client.is_open_for_writing(inode));
+        let is_alone = self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
         self.programs.note_open(inode, request.flags, Handle(open.handle));
         if request.flags & libc::O_TRUNC != 0 {
@@ -76,7 +76,7 @@ impl Adapter {
         request: TransferIn,
         call: &mut Call,
         memory: &Memory,
-    ) -> Result<Filled> {
+    ) -> Result<ReadData> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
         let mut read = |read_kind| {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
@@ -129,13 +129,13 @@ impl Adapter {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
         let range = request.offset..request.offset.saturating_add(request.size.into());
-        let (is_answered, is_unexplained) = (Cell::new(false), Cell::new(false));
+        let (is_answered, is_ambiguous) = (Cell::new(false), Cell::new(false));
         let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
         if is_of_pages {
             self.write_back(node, handle, request.offset, bytes)?;
         } else {
             let accepted = || {
-                let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_unexplained.get();
+                let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_ambiguous.get();
                 if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES {
                     self.files.note_write(node, range.clone(), false);
                     is_answered.set(true);
@@ -143,7 +143,7 @@ impl Adapter {
                 }
             };
             let write_options = WriteOptions { accepted: Some(&accepted), zero_copy };
-            self.write_or_refuse(node, Received { header, request, bytes }, write_options, &is_unexplained)?;
+            self.write_or_refuse(node, Received { header, request, bytes }, write_options, &is_ambiguous)?;
         }
         if is_answered.get() {
             return Ok(None);
@@ -153,18 +153,18 @@ impl Adapter {
             self.client.fsync(handle).errno()?;
         }
         if !is_of_pages {
-            self.files.note_write(node, range, is_unexplained.get());
+            self.files.note_write(node, range, is_ambiguous.get());
         }
         Ok(Some(written))
     }
 
-    /// Sets `is_unexplained` if the write may be an append, and its caller could not be asked.
+    /// Sets `is_ambiguous` if the write may be an append, and its caller could not be inspected.
     fn write_or_refuse(
         &self,
         node: u64,
         write: Received,
         write_options: WriteOptions,
-        is_unexplained: &Cell<bool>,
+        is_ambiguous: &Cell<bool>,
     ) -> Result<()> {
         let Received { header, request, bytes } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
@@ -174,7 +174,7 @@ impl Adapter {
         if write.has_o_append() {
             expected_size = Some(offset);
             // It must have `RWF_NOAPPEND`. Unless its caller confirms that, it fails as on a kernel without the flag.
-            if self.files.is_passed(node, offset) {
+            if self.files.rules_out_append_at(node, offset) {
                 (write.write_kind(caller_waits) == WriteKind::Offset)
                     .then_some(())
                     .ok_or(Errno::OPNOTSUPP)?;
@@ -183,14 +183,14 @@ impl Adapter {
         }
         let write_kind = &|| {
             let write_kind = write.write_kind(caller_waits);
-            is_unexplained.set(write_kind == WriteKind::Unknown);
+            is_ambiguous.set(write_kind == WriteKind::Unknown);
             write_kind
         };
         let kernel_offset = KernelOffset { offset, expected_size, write_kind };
         let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
-        if is_unexplained.get() {
+        if is_ambiguous.get() {
             // With the true size in the kernel, the next append comes at another offset than a plain write.
-            self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
+            self.files.getattr(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
         }
         if outcome == Err(Errno::AGAIN) {
             self.files.note_refused_write(node, &range);

@@ -30,19 +30,20 @@ use crate::kernel::files::Files;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::programs::Programs;
 use crate::kernel::retries::Retries;
-use crate::kernel::windows::Windows;
-use crate::memory::{Filled, Memory};
+use crate::kernel::windows::ReadAheadWindows;
+use crate::memory::{Memory, ReadData};
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
 /// That is what `EINTR` means, and it is the one error after which Python, Go, Rust and SQLite try again by themselves.
 const AMBIGUOUS: Errno = Errno::INTR;
 
+/// Serves FUSE requests with one [`Client`], and tracks what the kernel has cached.
 pub struct Adapter {
     client: Client,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
-    windows: Windows,
+    windows: ReadAheadWindows,
     approvals: Approvals,
     programs: Programs,
     retries: Retries,
@@ -50,9 +51,10 @@ pub struct Adapter {
     lock_waiters: AtomicUsize,
 }
 
+/// The body of a successful reply.
 pub enum Answer {
     Small(Vec<u8>),
-    Read(Filled),
+    Read(ReadData),
 }
 
 impl Answer {
@@ -81,7 +83,7 @@ impl Adapter {
             nodes,
             files,
             baselines,
-            windows: Windows::new(read_ahead),
+            windows: ReadAheadWindows::new(read_ahead),
             approvals: Approvals::default(),
             programs: Programs::default(),
             retries: Retries::default(),
@@ -163,7 +165,9 @@ impl Adapter {
 
             opcode::GETATTR => {
                 self.nodes.note_getattr(inode, node, header.pid);
-                self.files.report(node, header.pid, || client.getattr(inode).errno()).map(attributes::alone)
+                self.files
+                    .getattr(node, header.pid, || client.getattr(inode).errno())
+                    .map(attributes::attr_reply)
             }
             opcode::SETATTR => self.setattr(node, header, arguments.take()?),
             opcode::STATFS => self.statfs(inode),
@@ -195,7 +199,7 @@ impl Adapter {
     }
 }
 
-/// The node, if any, whose size the kernel will take from this request's answer, whatever it has heard meanwhile.
+/// The node, if any, whose size the kernel will take from this request's reply, whatever has happened meanwhile.
 fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
     let mut arguments = request.arguments.clone();
     Ok(match request.header.opcode {
@@ -221,7 +225,7 @@ impl<T> ToErrno<T> for catena_client::Result<T> {
             let errno = Errno::from_raw_os_error(error.errno());
             if errno == Errno::IO {
                 tracing::warn!("a call fails with EIO: {error}");
-            } else if matches!(errno, Errno::DQUOT | Errno::NOSPC) && is_time_to_complain() {
+            } else if matches!(errno, Errno::DQUOT | Errno::NOSPC) && is_warning_due() {
                 tracing::warn!("calls are refused: {error}");
             }
             errno
@@ -229,8 +233,8 @@ impl<T> ToErrno<T> for catena_client::Result<T> {
     }
 }
 
-/// A program that meets a quota may well go on trying.
-fn is_time_to_complain() -> bool {
+/// Limits the rate of warnings, because a program that meets a quota may go on trying.
+fn is_warning_due() -> bool {
     static LAST: Mutex<Option<Instant>> = Mutex::new(None);
     let mut last = LAST.lock();
     let is_time = last.is_none_or(|last| last.elapsed() >= Duration::from_secs(10));

@@ -6,14 +6,14 @@ use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, Ren
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::attributes::entry_as;
+use super::attributes::entry_reply;
 use super::data::opened;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn, opcode,
 };
-use crate::kernel::nodes::Place;
+use crate::kernel::nodes::Dentry;
 
 /// More entries than this in one reply would only be memory held.
 const MAX_LISTING_BYTES: usize = 64 << 10;
@@ -34,15 +34,15 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (kind, creator) =
             (Kind::of_mode(request.mode).ok_or(Errno::INVAL)?, creator(header, request.mode));
-        self.entry(header, parent, name, |place| {
-            self.client.mknod(place.parent, name, kind, request.device, creator)
+        self.entry(header, parent, name, |dentry| {
+            self.client.mknod(dentry.parent, name, kind, request.device, creator)
         })
     }
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, parent, name, |place| {
-            let found = self.client.lookup(place.parent, name);
-            self.approvals.note_lookup(place, found.as_ref().ok());
+        self.entry(header, parent, name, |dentry| {
+            let found = self.client.lookup(dentry.parent, name);
+            self.approvals.note_lookup(dentry, found.as_ref().ok());
             found
         })
     }
@@ -54,13 +54,15 @@ impl Adapter {
         request: MkdirIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        self.entry(header, parent, name, |place| {
-            self.client.mkdir(place.parent, name, creator(header, request.mode))
+        self.entry(header, parent, name, |dentry| {
+            self.client.mkdir(dentry.parent, name, creator(header, request.mode))
         })
     }
 
     pub(super) fn link(&self, header: InHeader, parent: u64, node: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, parent, name, |place| self.client.link(self.nodes.inode(node), place.parent, name))
+        self.entry(header, parent, name, |dentry| {
+            self.client.link(self.nodes.inode(node), dentry.parent, name)
+        })
     }
 
     pub(super) fn symlink(
@@ -70,40 +72,46 @@ impl Adapter {
         name: &[u8],
         target: &[u8],
     ) -> Result<Vec<u8>> {
-        self.entry(header, parent, name, |place| {
-            self.client.symlink(place.parent, name, target, creator(header, 0o777))
+        self.entry(header, parent, name, |dentry| {
+            self.client.symlink(dentry.parent, name, target, creator(header, 0o777))
         })
     }
 
-    /// An answer that shows what `find` gives, as `name` in the node `parent`.
+    /// Builds the entry reply for `name` in the node `parent`, from the attributes that `find` returns.
     fn entry(
         &self,
         header: InHeader,
         parent: u64,
         name: &[u8],
-        find: impl FnOnce(&Place) -> catena_client::Result<Attributes>,
+        find: impl FnOnce(&Dentry) -> catena_client::Result<Attributes>,
     ) -> Result<Vec<u8>> {
-        let (place, asked) = (self.nodes.place(parent, name), Instant::now());
-        find(&place).errno().map(|found| self.show(header, &place, found, asked))
+        let (dentry, fetched_after) = (self.nodes.dentry(parent, name), Instant::now());
+        find(&dentry).errno().map(|found| self.reply_with_entry(header, &dentry, found, fetched_after))
     }
 
-    fn show(&self, header: InHeader, place: &Place, attributes: Attributes, asked: Instant) -> Vec<u8> {
+    fn reply_with_entry(
+        &self,
+        header: InHeader,
+        dentry: &Dentry,
+        attributes: Attributes,
+        fetched_after: Instant,
+    ) -> Vec<u8> {
         let Attributes { inode, kind, .. } = attributes;
         if kind == Kind::Directory {
             let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
-            return entry_as(self.nodes.show_directory(inode, place, thread), attributes);
+            return entry_reply(self.nodes.select_directory_node(inode, dentry, thread), attributes);
         }
         // After an error the answer is no, which costs a second node and is always safe.
-        let are_links = |places: &[Place]| {
-            let names = Vec::from_iter(places.iter().map(|place| (place.parent, &*place.name)));
+        let are_links = |dentries: &[Dentry]| {
+            let names = Vec::from_iter(dentries.iter().map(|dentry| (dentry.parent, &*dentry.name)));
             self.client.has_names(inode, &names).unwrap_or(false)
         };
-        let verified = self.nodes.verify(inode, place, are_links);
+        let verified = self.nodes.verify(inode, dentry, are_links);
         let node = match kind {
-            Kind::File => self.files.show(&attributes, asked, header.uid, place, &verified),
-            _ => self.nodes.show(inode, place, &verified, |_| true),
+            Kind::File => self.files.select_node(&attributes, fetched_after, header.uid, dentry, &verified),
+            _ => self.nodes.select_node(inode, dentry, &verified, |_| true),
         };
-        entry_as(node, attributes)
+        entry_reply(node, attributes)
     }
 
     /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
@@ -116,11 +124,11 @@ impl Adapter {
         request: CreateIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        let (place, options) = (self.nodes.place(parent, name), OpenOptions::from_flags(request.flags));
+        let (dentry, options) = (self.nodes.dentry(parent, name), OpenOptions::from_flags(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let asked = Instant::now();
+        let fetched_after = Instant::now();
         let (attributes, open) = loop {
-            match self.client.create(place.parent, name, creator(header, request.mode), only_new).errno() {
+            match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => {
                     self.unprivileged.note_new(handle, &attributes);
                     break (attributes, opened(handle));
@@ -134,7 +142,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        Ok([self.show(header, &place, attributes, asked), encode(open)].concat())
+        Ok([self.reply_with_entry(header, &dentry, attributes, fetched_after), encode(open)].concat())
     }
 
     fn open_existing(
@@ -163,11 +171,12 @@ impl Adapter {
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {
-        let place = self.nodes.place(parent, name);
-        let removed = self.client.last_found(place.parent, name);
-        self.approvals
-            .request(header.uid, &[&place], |by| self.client.remove_as(by, place.parent, name, directory))?;
-        removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &place));
+        let dentry = self.nodes.dentry(parent, name);
+        let removed = self.client.last_found(dentry.parent, name);
+        self.approvals.request(header.uid, &[&dentry], |by| {
+            self.client.remove_as(by, dentry.parent, name, directory)
+        })?;
+        removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &dentry));
         Ok(())
     }
 
@@ -185,9 +194,9 @@ impl Adapter {
             _ => return Err(Errno::INVAL),
         };
         let (from, to) =
-            (self.nodes.place(parent, names.name()?), self.nodes.place(request.new_parent, names.name()?));
+            (self.nodes.dentry(parent, names.name()?), self.nodes.dentry(request.new_parent, names.name()?));
         let find =
-            |place: &Place| self.client.lookup(place.parent, &place.name).ok().map(|found| found.inode);
+            |dentry: &Dentry| self.client.lookup(dentry.parent, &dentry.name).ok().map(|found| found.inode);
         let moved = find(&from);
         let other = if mode == RenameMode::Exchange {
             find(&to)

@@ -1,9 +1,10 @@
 //! Keeps the kernel's own truncates from changing a file.
 //!
-//! After an asynchronous write has failed, the kernel truncates the file to its [cached size](crate::kernel::sizes), which
-//! another host may have changed since. The request is identical to `ftruncate`, and if the write's address was bad no
-//! other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless it
-//! changes nothing or the caller is seen to be in `ftruncate`. A real caller tries again, and the kernel does not.
+//! After an asynchronous write has failed, the kernel truncates the file to its [cached size](crate::kernel::sizes),
+//! which another host may have changed since. The request is identical to `ftruncate`, and if the write's address was
+//! bad no other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless
+//! it changes nothing or the caller is seen to be in `ftruncate`. An application retries after the refusal, and the
+//! kernel does not.
 
 use catena_client::{AttributeChanges, Handle, InodeId, NewTime};
 use rustix::io::Result;
@@ -39,5 +40,5 @@ impl Adapter {
 
 fn is_in_ftruncate(InHeader { pid: thread, node, .. }: InHeader) -> bool {
     let Some(SystemCall::Truncate { descriptor }) = caller::system_call(thread) else { return false };
-    !caller::works_for_ring(thread) && caller::position_in(thread, descriptor, node).is_some()
+    !caller::is_io_uring_worker(thread) && caller::position_in(thread, descriptor, node).is_some()
 }

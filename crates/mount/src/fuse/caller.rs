@@ -1,4 +1,4 @@
-//! What `/proc` tells of the thread behind a request. Of one in another process namespace, it tells nothing.
+//! Inspects the thread behind a request through `/proc`. Threads outside the mount's PID namespace cannot be inspected.
 //!
 //! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, while it waits for its
 //! asynchronous writes. Read those files only of a thread that waits for the request, or `with_deadline`.
@@ -8,11 +8,12 @@ use std::io::{self, Read};
 use std::sync::Once;
 use std::time::Duration;
 
-use super::asked::{AskedWrite, Source};
+use super::caller_memory::{CallerWrite, Source};
 
-/// In processor time. It takes microseconds, but a running thread's count can lag by a tick of 10 ms.
-const MAX_WAY_TO_SLEEP: Duration = Duration::from_millis(20);
-const LOOK_INTERVAL: Duration = Duration::from_micros(20);
+/// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
+/// running thread's count can lag by a tick of 10 ms.
+const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_micros(20);
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
@@ -23,8 +24,9 @@ pub fn is_dying(thread: u32) -> bool {
     masks.any(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
 }
 
-/// The kernel's workers for io_uring make no system calls, so what they show for one means nothing.
-pub fn works_for_ring(thread: u32) -> bool {
+/// Whether the thread is, or may be, one of the kernel's io_uring workers. They make no system calls, so their
+/// `syscall` file means nothing.
+pub fn is_io_uring_worker(thread: u32) -> bool {
     let stat = read(thread, "stat").unwrap_or_default();
     // The flags follow the thread's name, which may hold anything.
     let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6)?.parse().ok());
@@ -54,7 +56,7 @@ pub fn await_progress(thread: u32) {
 #[derive(Debug, PartialEq, Eq)]
 pub enum SystemCall {
     /// Of the `write` family.
-    Write(AskedWrite),
+    Write(CallerWrite),
     IoSubmit {
         list_address: u64,
         count: u64,
@@ -80,10 +82,10 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
         let run_time = run_time(thread)?;
         match first_run_time {
             None => first_run_time = Some(run_time),
-            Some(first) if run_time.saturating_sub(first) > MAX_WAY_TO_SLEEP => {
+            Some(first) if run_time.saturating_sub(first) > MAX_RUN_TIME_BEFORE_SLEEP => {
                 return Some(SystemCall::Other);
             }
-            Some(_) => std::thread::sleep(LOOK_INTERVAL),
+            Some(_) => std::thread::sleep(POLL_INTERVAL),
         }
     }
 }
@@ -107,7 +109,7 @@ fn parse_call(line: &str) -> Option<SystemCall> {
     let arguments = words.filter_map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
     let write = |descriptor: u64, source, offset: u64, flags: u64| {
         let (descriptor, offset) = (Some(descriptor as u32), (offset != u64::MAX).then_some(offset));
-        SystemCall::Write(AskedWrite { descriptor, offset, flags: flags as i32, source })
+        SystemCall::Write(CallerWrite { descriptor, offset, flags: flags as i32, source })
     };
     Some(match (number, &*Vec::from_iter(arguments)) {
         (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, offset, ..]) => {

@@ -39,6 +39,7 @@ const WANTED: u64 = ASYNC_READ
     | INIT_EXT
     | DIRECT_IO_ALLOW_MMAP;
 
+/// An open `/dev/fuse` whose protocol has been negotiated.
 pub struct Device {
     descriptor: OwnedFd,
     max_request_pages: usize,
@@ -86,7 +87,7 @@ impl Device {
         Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), max_request_pages: wanted_pages() })
     }
 
-    /// When the kernel cuts a write into several requests, all but the last are at least this long. Half is
+    /// When the kernel splits a write into several requests, all but the last are at least this long. Half is
     /// allowed for the pages that the segments of a vector fill only in part.
     pub fn min_part_bytes(&self) -> u64 {
         (self.max_request_pages / 2 * page_size()) as u64
@@ -135,9 +136,10 @@ impl Device {
         let _ = self.send(0, abi::NOTIFY_INVAL_INODE, pages.as_bytes());
     }
 
-    /// Makes the size that the kernel remembers for a file at least `size`. The one message that does so whatever else
-    /// is under way offers the file's last byte for the page cache, and the kernel takes the size before the byte. So
-    /// the byte is given an address that cannot be read, and no page changes. Like `drop_pages`, this may wait for one.
+    /// Makes the kernel's cached size of a file at least `size`. Only `FUSE_NOTIFY_STORE` does so whatever else is in
+    /// progress. It offers the file's last byte for the page cache, and the kernel applies the size before it copies
+    /// the byte. The byte is given a null address, so the copy fails and no page changes. Like `drop_pages`, this may
+    /// wait for a locked page.
     pub fn raise_size(&self, node: u64, size: u64) {
         let Some(offset) = size.checked_sub(1) else { return };
         let length = (size_of::<OutHeader>() + size_of::<StoreOut>() + 1) as u32;
@@ -164,7 +166,8 @@ impl Device {
     }
 }
 
-/// A buffer that does not start on a page boundary touches one page more than its length fills.
+/// The `fs.fuse.max_pages_limit` at which a 16 MiB read or write arrives as one request. A buffer that does not start
+/// on a page boundary touches one page more than its length fills.
 pub fn wanted_pages() -> usize {
     MAX_DATA_BYTES / page_size() + 1
 }

@@ -1,8 +1,8 @@
 //! The kernel's side: the protocol's structures, the device, and mounting. Nothing here knows of Catena.
 
 pub mod abi;
-pub mod asked;
 pub mod caller;
+pub mod caller_memory;
 mod deadline;
 mod device;
 mod mount_point;

@@ -27,8 +27,8 @@ impl Access {
         Self { uid, gid, permissions: permissions & 0o777, uncertainty: Uncertainty::Nobody }
     }
 
-    /// From one that it may.
-    pub fn hear(&mut self, attributes: &Attributes) {
+    /// Takes the attributes from a reply that the kernel may ignore.
+    pub fn record_unlocked_reply(&mut self, attributes: &Attributes) {
         let new = Self::certain(attributes);
         let uncertainty = match self.permissions ^ new.permissions {
             changed if changed & 0o700 != 0 || self.uid != new.uid => Uncertainty::Everybody,

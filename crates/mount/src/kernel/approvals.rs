@@ -15,17 +15,19 @@ use catena_client::{Attributes, Ownership, Requester};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
-use super::nodes::Place;
+use super::nodes::Dentry;
 use crate::adapter::ToErrno;
 
 /// A watch stays if the kernel itself refuses the repeated call. Dropping one can only cause a refusal.
 const MAX_WATCHES: usize = 4096;
 
+/// The names that are being watched, each with what the kernel's lookups of it have found.
 #[derive(Default)]
-pub struct Approvals(Mutex<HashMap<Place, Watch>>);
+pub struct Approvals(Mutex<HashMap<Dentry, LookupHistory>>);
 
+/// What the lookups of a watched name have returned since the watch began.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Watch {
+enum LookupHistory {
     NoLookupYet,
     Always(Ownership),
     AbsentOrVaried,
@@ -33,43 +35,49 @@ enum Watch {
 
 impl Approvals {
     /// Call before any lookup is answered, even with an error.
-    pub fn note_lookup(&self, place: &Place, found: Option<&Attributes>) {
+    pub fn note_lookup(&self, dentry: &Dentry, found: Option<&Attributes>) {
         let mut watches = self.0.lock();
-        let Some(watch) = watches.get_mut(place) else { return };
-        let seen =
-            found.map_or(Watch::AbsentOrVaried, |&Attributes { kind, uid, gid, permissions, .. }| {
-                Watch::Always(Ownership { kind, uid, gid, permissions })
-            });
-        *watch = if [Watch::NoLookupYet, seen].contains(watch) { seen } else { Watch::AbsentOrVaried };
+        let Some(watch) = watches.get_mut(dentry) else { return };
+        let seen = found.map_or(
+            LookupHistory::AbsentOrVaried,
+            |&Attributes { kind, uid, gid, permissions, .. }| {
+                LookupHistory::Always(Ownership { kind, uid, gid, permissions })
+            },
+        );
+        *watch = if [LookupHistory::NoLookupYet, seen].contains(watch) {
+            seen
+        } else {
+            LookupHistory::AbsentOrVaried
+        };
     }
 
-    /// Makes a `change` for the user `uid`. The `places` are the old name and, for a rename, the new one.
+    /// Makes a `change` for the user `uid`. The `dentries` are the old name and, for a rename, the new one.
     pub fn request(
         &self,
         uid: u32,
-        places: &[&Place],
+        dentries: &[&Dentry],
         change: impl FnOnce(Requester) -> catena_client::Result<()>,
     ) -> Result<()> {
         let mut requester = Requester::user(uid);
-        for (approved, place) in requester.approved.iter_mut().zip(places) {
-            if let Some(Watch::Always(ownership)) = self.0.lock().remove(place) {
+        for (approved, dentry) in requester.approved.iter_mut().zip(dentries) {
+            if let Some(LookupHistory::Always(ownership)) = self.0.lock().remove(dentry) {
                 *approved = Some(ownership);
             }
         }
         match change(requester) {
             Err(error) if error.blames_requester() => {
-                self.watch(places);
+                self.watch(dentries);
                 Err(Errno::STALE)
             }
             outcome => outcome.errno(),
         }
     }
 
-    fn watch(&self, places: &[&Place]) {
+    fn watch(&self, dentries: &[&Dentry]) {
         let mut watches = self.0.lock();
         if watches.len() >= MAX_WATCHES {
             watches.clear();
         }
-        watches.extend(places.iter().map(|&place| (place.clone(), Watch::NoLookupYet)));
+        watches.extend(dentries.iter().map(|&dentry| (dentry.clone(), LookupHistory::NoLookupYet)));
     }
 }

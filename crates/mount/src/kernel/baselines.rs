@@ -1,11 +1,11 @@
 //! What each mapped page held when the kernel got it: its *baseline*.
 //!
 //! The kernel writes back whole pages, and does not say which bytes were stored to. Meanwhile another host, or another
-//! node on this one, may have changed other bytes of the page. So a write-back is a three-way merge of the baseline, the
-//! kernel's page and the file's present bytes. Where that cannot be done the write-back fails; it never guesses.
+//! node on this one, may have changed other bytes of the page. So a write-back is a three-way merge of the baseline,
+//! the kernel's page and the file's present bytes. Where that cannot be done the write-back fails; it never guesses.
 //!
-//! Baselines are recorded only while the file is open for writing. That covers every page of a writable mapping, because
-//! the kernel drops a file's pages at each `mmap`. Memory is bounded in two steps:
+//! Baselines are recorded only while the file is open for writing. That covers every page of a writable mapping,
+//! because the kernel drops a file's pages at each `mmap`. Memory is bounded in two steps:
 //!
 //! - Every page has a hash. That is enough if nobody else has changed the page, or if the page was all zeros.
 //! - The most recent pages also have a copy, which a merge needs.
@@ -45,8 +45,8 @@ struct Table {
     copies: usize,
     blocks: usize,
     /// Counts the times that the hashes reached their limit.
-    sweeps: u64,
-    is_sweeping: bool,
+    evictions: u64,
+    is_evicting: bool,
 }
 
 #[derive(Default)]
@@ -59,8 +59,8 @@ struct File {
 
 #[derive(Default)]
 struct Block {
-    /// The value of [`Table::sweeps`] when a page was last recorded.
-    sweeps: u64,
+    /// The value of [`Table::evictions`] when a page was last recorded.
+    evictions: u64,
     hashes: [Option<Hash>; BLOCK_PAGES],
 }
 
@@ -120,7 +120,7 @@ impl Baselines {
         let before = (file.blocks.len(), file.copies.len());
         for ((key, position), (hash, copy)) in positions(node, offset).zip(copies) {
             let block = file.blocks.entry(key).or_default();
-            (block.sweeps, block.hashes[position]) = (table.sweeps, Some(hash));
+            (block.evictions, block.hashes[position]) = (table.evictions, Some(hash));
             if copy.is_some_and(|copy| file.copies.insert(hash, copy).is_none()) {
                 file.oldest_first.push_back(hash);
             }
@@ -128,10 +128,10 @@ impl Baselines {
         table.blocks += file.blocks.len() - before.0;
         table.copies += file.copies.len() - before.1;
         table.trim_copies(self.max_copies);
-        if table.blocks > MAX_BLOCKS && !table.is_sweeping {
+        if table.blocks > MAX_BLOCKS && !table.is_evicting {
             let baselines = self.clone();
             let thread = std::thread::Builder::new().name("baselines".into());
-            table.is_sweeping = thread.spawn(move || baselines.sweep(MAX_WRITE_BACK_DELAY)).is_ok();
+            table.is_evicting = thread.spawn(move || baselines.evict_hashes(MAX_WRITE_BACK_DELAY)).is_ok();
         }
     }
 
@@ -148,7 +148,8 @@ impl Baselines {
         pages.map(|position| find(position).unwrap_or_default()).collect()
     }
 
-    /// Call after each release. `is_writable` is asked under the lock, so that a new mapping's baselines are never freed.
+    /// Call after each release. `is_writable` is asked under the lock, so that a new mapping's baselines are never
+    /// freed.
     pub fn free_unless(&self, inode: InodeId, is_writable: impl FnOnce() -> bool) {
         let mut table = self.table.lock();
         if table.files.contains_key(&inode)
@@ -161,23 +162,24 @@ impl Baselines {
         }
     }
 
-    /// The kernel evicts pages without telling the mount. So a hash can be freed only once all pages have been dropped.
-    fn sweep(&self, delay: Duration) {
+    /// Frees the hashes that were recorded before this call. The kernel evicts pages without telling the mount, so a
+    /// hash can be freed only after all pages have been dropped.
+    fn evict_hashes(&self, delay: Duration) {
         let mut table = self.table.lock();
-        table.sweeps += 1;
+        table.evictions += 1;
         let keys = table.files.values().flat_map(|file| file.blocks.keys());
         let nodes = HashSet::<u64>::from_iter(keys.map(|&(node, _)| node));
         drop(table);
         nodes.into_iter().for_each(&self.drop_pages);
         std::thread::sleep(delay);
-        let Table { files, blocks, sweeps, is_sweeping, .. } = &mut *self.table.lock();
-        files.values_mut().for_each(|file| file.blocks.retain(|_, block| block.sweeps == *sweeps));
-        (*blocks, *is_sweeping) = (files.values().map(|file| file.blocks.len()).sum(), false);
+        let Table { files, blocks, evictions, is_evicting, .. } = &mut *self.table.lock();
+        files.values_mut().for_each(|file| file.blocks.retain(|_, block| block.evictions == *evictions));
+        (*blocks, *is_evicting) = (files.values().map(|file| file.blocks.len()).sum(), false);
     }
 }
 
 impl Table {
-    /// Takes from the file that has most, so that a scan of a large file leaves a small one its copies.
+    /// Frees copies of the file that has most, so that a scan of a large file does not evict a small file's copies.
     fn trim_copies(&mut self, max_copies: usize) {
         while self.copies > max_copies {
             let Some(file) = self.files.values_mut().max_by_key(|file| file.copies.len()) else { return };
@@ -188,7 +190,8 @@ impl Table {
     }
 }
 
-/// Makes in `present`, the file's bytes, the changes that `pages` have over their baselines. It may be the shorter.
+/// Applies to `present`, the file's current bytes, the differences between `pages` and their baselines. `present` may
+/// be shorter than `pages`.
 pub fn merge(baselines: &[Baseline], pages: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
     let pairs = pages.chunks(page_size()).zip(present.chunks_mut(page_size()));
     baselines.iter().zip(pairs).try_for_each(|(baseline, (page, present))| baseline.merge(page, present))
@@ -264,7 +267,7 @@ mod tests {
             assert!(baselines.table.lock().copies <= 100);
         }
         assert_eq!(write_back(&baselines, b"a.", b".b").unwrap(), b"ab");
-        baselines.sweep(Duration::ZERO);
+        baselines.evict_hashes(Duration::ZERO);
         assert_eq!(baselines.table.lock().blocks, 0);
         [FILE, InodeId(8)].into_iter().for_each(|inode| baselines.free_unless(inode, || false));
         assert_eq!(baselines.table.lock().copies, 0);

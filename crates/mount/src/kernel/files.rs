@@ -1,15 +1,16 @@
-//! What the kernel remembers of each regular file, and acts on: its size, who may use it, and perhaps pages.
+//! What the kernel has cached for each regular file, and acts on: its size, its permissions, and perhaps pages.
 //!
-//! The kernel ignores the attributes in an answer if it has changed its own meanwhile, as every write does, and it
-//! never says so. Only a few calls, such as `SETATTR`, *impose* theirs. So:
+//! The kernel silently ignores the attributes in a reply if it has changed its own copy meanwhile, as every write does.
+//! Only the replies to a few calls, such as `SETATTR`, are *forced updates* that it always applies. So:
 //!
-//! - **Size.** While a thread of this host truncates or allocates, some kernels give `stat` the smaller of our answer
-//!   and their own size. Such a call can begin after our answer has left, so no ordering of answers prevents this.
-//!   When an answer to `GETATTR` leaves, the kernel must remember at least that size, or one that the file has had
-//!   since the request came. The table keeps a lower bound, and [`Files::report`] raises the size by force if need be.
-//! - **Access.** A file whose owner or mode another host has changed is shown to the kernel as a new node, which has
-//!   nothing to ignore. Descriptors keep the old one. But a second node has a second set of pages. So one that has
-//!   pages is still shown to those whose rights did not change, and to all while no write makes the kernel ignore us.
+//! - **Size.** While a thread of this host truncates or allocates, some kernels give `stat` the smaller of our reply
+//!   and their own size. Such a call can begin after our reply has left, so no ordering of replies prevents this.
+//!   When a reply to `GETATTR` leaves, the kernel must have at least that size, or a size that the file has had since
+//!   the request came. The table keeps a lower bound, and [`Files::getattr`] raises the kernel's size if need be.
+//! - **Access.** When another host changes a file's owner or mode, lookups return a new FUSE node, for which the kernel
+//!   has no old attributes. Open descriptors keep the old node. But a second node has a second set of pages. So a node
+//!   that has pages is still returned to users whose rights did not change, and to all users while there are no writes
+//!   that could make the kernel ignore the new attributes.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -21,39 +22,42 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::nodes::{Nodes, Place};
-use super::sizes::{Sizes, Unexplained};
+use super::nodes::{Dentry, Nodes};
+use super::sizes::{AmbiguousWrite, Sizes};
 use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, with_deadline};
 
-/// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
-const MAX_WAKING: Duration = Duration::from_secs(1);
+/// A writing thread changes the kernel's attributes when it wakes to our reply. It is assumed to have done so after
+/// this long.
+const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 
+/// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
     device: Arc<Device>,
     nodes: Arc<Nodes>,
     /// By node. Locked before `nodes`.
-    table: Mutex<HashMap<u64, Remembered>>,
+    table: Mutex<HashMap<u64, KernelFile>>,
     update_forced: Condvar,
     /// The page reads that are being served, each with its node.
     page_reads: Mutex<Vec<(u64, Range<u64>)>>,
 }
 
+/// What the kernel may have cached for one FUSE node.
 #[derive(Clone, Default)]
-struct Remembered {
+struct KernelFile {
     /// The kernel's size is no less than this, once it has acted on the answers that have left.
-    least: u64,
-    /// What `least` was before a `fallocate` or a copy raised it. Until the kernel has acted on that call's answer, it
-    /// gives `stat` this size.
-    least_before_growth: Option<u64>,
+    min_size: u64,
+    /// What `min_size` was before a `fallocate` or a copy raised it. Until the kernel has acted on that call's answer,
+    /// it gives `stat` this size.
+    min_size_before_growth: Option<u64>,
     /// The kernel's size, unless it ignored an answer.
     latest: u64,
     sizes: Sizes,
-    /// Counts the times that `least` fell.
-    falls: u64,
+    /// Counts the times that `min_size` fell.
+    shrinks: u64,
     forced_updates_begun: u64,
     forced_updates_answered: u64,
-    /// The thread behind the last imposition, until it is known to have acted on its answer.
+    /// The thread that caused the last forced update, until it is known to have applied the reply.
     forcing_thread: Option<u32>,
     forced_at: Option<Instant>,
     access: Access,
@@ -61,36 +65,39 @@ struct Remembered {
     has_pages: bool,
 }
 
-impl Remembered {
+impl KernelFile {
     fn new(attributes: &Attributes) -> Self {
-        let (least, access) = (attributes.size, Access::certain(attributes));
-        Self { least, sizes: Sizes::only(least), access, ..Self::default() }
+        let (min_size, access) = (attributes.size, Access::certain(attributes));
+        Self { min_size, sizes: Sizes::only(min_size), access, ..Self::default() }
     }
 
-    /// Attributes that raced an imposition may differ for no other reason.
-    fn check_access(&mut self, attributes: &Attributes, asked: Instant) {
-        let raced = self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(asked);
+    /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
+    /// alone may explain a difference.
+    fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
+        let raced =
+            self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(fetched_after);
         if !raced {
-            self.access.hear(attributes);
+            self.access.record_unlocked_reply(attributes);
         }
     }
 
-    /// Whether the kernel will judge `user` by the latest attributes, if it is shown this node.
-    fn suits(&self, user: u32) -> bool {
-        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKING);
+    /// Whether the kernel will check `user` against the latest permissions, if a lookup returns this node.
+    fn is_safe_for(&self, user: u32) -> bool {
+        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKE_UP_DELAY);
         self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
     }
 
-    /// For an answer that takes no lock in the kernel, with a size that was fetched after `asked`.
-    fn tell(&mut self, size: u64, asked: Instant) {
-        self.sizes.hear(size, asked);
+    /// Records the size in a reply for which the kernel holds no inode lock.
+    fn record_reported_size(&mut self, size: u64, fetched_after: Instant) {
+        self.sizes.record_unlocked_reply(size, fetched_after);
         self.set_latest(size);
     }
 
-    /// The kernel shrinks its size to `end`, if that is smaller. Its size can exceed `latest`, if it ignored that answer.
+    /// The kernel shrinks its size to `end`, if that is smaller. Its size can exceed `latest`, if it ignored that
+    /// answer.
     fn note_end_of_pages(&mut self, end: u64) {
-        if end < self.latest.max(self.least) {
-            self.tell(end, Instant::now());
+        if end < self.latest.max(self.min_size) {
+            self.record_reported_size(end, Instant::now());
         } else {
             self.sizes.allow_shrinking_to(end);
         }
@@ -98,9 +105,9 @@ impl Remembered {
 
     fn set_latest(&mut self, size: u64) {
         self.latest = size;
-        if size < self.least {
-            self.least = size;
-            self.falls += 1;
+        if size < self.min_size {
+            self.min_size = size;
+            self.shrinks += 1;
         }
     }
 }
@@ -116,49 +123,51 @@ impl Files {
         }
     }
 
-    /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
-    /// `place` and `verified` are as for [`Nodes::show`].
-    pub fn show(
+    /// Chooses the FUSE node with which to answer `user`'s lookup of a file. `dentry` and `verified` are as for
+    /// [`Nodes::select_node`].
+    pub fn select_node(
         &self,
         attributes: &Attributes,
-        asked: Instant,
+        fetched_after: Instant,
         user: u32,
-        place: &Place,
+        dentry: &Dentry,
         verified: &[u64],
     ) -> u64 {
         let (files, inode) = (&mut *self.table.lock(), attributes.inode);
         let known = self.nodes.all(inode);
         for &node in &known {
-            files.entry(node).and_modify(|file| file.check_access(attributes, asked));
+            files.entry(node).and_modify(|file| file.check_access(attributes, fetched_after));
         }
-        let suits = |node| files.get(&node).is_some_and(|file| file.suits(user));
-        let node = self.nodes.show(inode, place, verified, suits);
-        let file = files.entry(node).or_insert_with(|| Remembered::new(attributes));
-        file.tell(attributes.size, asked);
+        let is_safe_for = |node| files.get(&node).is_some_and(|file| file.is_safe_for(user));
+        let node = self.nodes.select_node(inode, dentry, verified, is_safe_for);
+        let file = files.entry(node).or_insert_with(|| KernelFile::new(attributes));
+        file.record_reported_size(attributes.size, fetched_after);
         node
     }
 
-    /// Lets an older node that has the file's pages take over the name of `node`, and returns it. The `open` must then be
-    /// repeated. Mappings from before and after another host's rename so share their pages.
-    pub fn hand_over(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
+    /// Moves the name of `node` to an older node that has the file's pages, and returns the older node. The `open` must
+    /// then be repeated. This way, mappings from before and after another host's rename share their pages.
+    pub fn transfer_dentry(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
         let files = self.table.lock();
         files.get(&node).filter(|opened| !opened.has_pages)?;
-        let is_heir = |node| files.get(&node).is_some_and(|file| file.has_pages && file.suits(user));
-        self.nodes.hand_over(inode, node, is_heir)
+        let is_successor =
+            |node| files.get(&node).is_some_and(|file| file.has_pages && file.is_safe_for(user));
+        self.nodes.transfer_dentry(inode, node, is_successor)
     }
 
-    /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.
-    pub fn may_have_misjudged(&self, node: u64, user: u32) -> bool {
-        self.get(node).is_some_and(|file| file.has_pages && !file.suits(user))
+    /// Whether writes have begun since a lookup returned this mapped node to `user`. They may have made the kernel
+    /// ignore the file's new mode.
+    pub fn may_have_stale_permissions(&self, node: u64, user: u32) -> bool {
+        self.get(node).is_some_and(|file| file.has_pages && !file.is_safe_for(user))
     }
 
-    /// Call before a file is opened. Unless it `is_writable` already, no write to it can be on its way. Returns whether
-    /// that is so.
-    pub fn settle(&self, node: u64, is_writable: impl FnOnce() -> bool) -> bool {
-        let Some(Remembered { least, .. }) = self.get(node) else { return false };
+    /// Call before a file is opened. If the file is not yet open for writing, no write can be in flight, so old sizes
+    /// are forgotten. Returns whether they were.
+    pub fn prune_sizes(&self, node: u64, is_writable: impl FnOnce() -> bool) -> bool {
+        let Some(KernelFile { min_size, .. }) = self.get(node) else { return false };
         let is_alone = !is_writable();
         if is_alone {
-            self.change(node, |file| file.sizes.settle(least.min(file.least)));
+            self.change(node, |file| file.sizes.prune(min_size.min(file.min_size)));
         }
         is_alone
     }
@@ -167,33 +176,36 @@ impl Files {
         self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been_for(handle, size))
     }
 
-    pub fn is_passed(&self, node: u64, offset: u64) -> bool {
-        self.table.lock().get(&node).is_some_and(|file| file.sizes.is_passed(offset))
+    pub fn rules_out_append_at(&self, node: u64, offset: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| file.sizes.rules_out_append_at(offset))
     }
 
     /// What [`Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
     pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
-        let Some(Remembered { sizes, .. }) = table.get_mut(&node) else { return (Some(write.start), false) };
+        let Some(KernelFile { sizes, .. }) = table.get_mut(&node) else { return (Some(write.start), false) };
         (sizes.check_write(write, self.device.min_part_bytes()), sizes.is_extended_by(write.end))
     }
 
     /// Call once the kernel has the true size.
     pub fn note_refused_write(&self, node: u64, write: &Range<u64>) {
-        self.change(node, |file| file.sizes.note_refusal(self.unexplained(write, file.least), write.end));
+        self.change(node, |file| {
+            file.sizes.note_refusal(self.ambiguous_write(write, file.min_size), write.end)
+        });
     }
 
-    fn unexplained(&self, write: &Range<u64>, raised_to: u64) -> Unexplained {
+    fn ambiguous_write(&self, write: &Range<u64>, raised_to: u64) -> AmbiguousWrite {
         let ends_call = write.end - write.start < self.device.min_part_bytes();
-        Unexplained { offset: write.start, ends_call, raised_to }
+        AmbiguousWrite { offset: write.start, ends_call, raised_to }
     }
 
-    /// Makes the kernel's size differ from `refused`, so that a second truncate to that can only be a caller's. The
-    /// kernel's size can only be raised, so if the file is shorter it is made one byte more, until the next `stat`.
+    /// Makes the kernel's size differ from `refused`, so that a second truncate to that length can only be an
+    /// application's. The kernel's size can only be raised, so if the file is shorter the size is set to `refused + 1`
+    /// until the next `stat`.
     pub fn prepare_to_retry_truncate(&self, node: u64, refused: u64, true_size: u64) {
         let (size, device) = (true_size.max(refused + 1), self.device.clone());
         let has_pages = self.get(node).is_some_and(|file| file.has_pages);
-        self.change(node, |file| file.tell(size, Instant::now()));
+        self.change(node, |file| file.record_reported_size(size, Instant::now()));
         // Both can wait for the write-back of a page, which the kernel holds up during a truncate.
         if with_deadline(move || device.raise_size(node, size)).is_some() {
             self.change(node, |file| file.sizes.rule_out(refused));
@@ -208,7 +220,7 @@ impl Files {
         self.change(node, |file| {
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
-            file.least_before_growth = None;
+            file.min_size_before_growth = None;
             file.access = Access::certain(attributes);
         });
     }
@@ -219,7 +231,7 @@ impl Files {
             if is_alone {
                 file.sizes = Sizes::only(0);
             }
-            file.tell(0, Instant::now());
+            file.record_reported_size(0, Instant::now());
             file.sizes.note_truncating_open(handle);
         });
     }
@@ -229,12 +241,12 @@ impl Files {
     }
 
     /// `write` is where the kernel believes that the bytes went.
-    pub fn note_write(&self, node: u64, write: Range<u64>, is_unexplained: bool) {
+    pub fn note_write(&self, node: u64, write: Range<u64>, is_ambiguous: bool) {
         self.change(node, |file| {
-            let (least, end) = (file.least, write.end);
-            (file.least, file.latest) = (least.max(end), file.latest.max(end));
-            let unexplained = is_unexplained.then(|| self.unexplained(&write, file.least));
-            file.sizes.note_write(write, least, unexplained);
+            let (min_size, end) = (file.min_size, write.end);
+            (file.min_size, file.latest) = (min_size.max(end), file.latest.max(end));
+            let ambiguous = is_ambiguous.then(|| self.ambiguous_write(&write, file.min_size));
+            file.sizes.note_write(write, min_size, ambiguous);
             file.written_at = Some(Instant::now());
         });
     }
@@ -242,7 +254,8 @@ impl Files {
     /// For a call other than a write that makes the kernel's size at least `end`.
     pub fn note_growth(&self, node: u64, end: u64) {
         self.change(node, |file| {
-            file.least_before_growth = file.least_before_growth.or((file.least < end).then_some(file.least));
+            file.min_size_before_growth =
+                file.min_size_before_growth.or((file.min_size < end).then_some(file.min_size));
         });
         self.note_write(node, end..end, false);
     }
@@ -280,8 +293,8 @@ impl Files {
         nodes.into_iter().for_each(|node| self.drop_nodes_pages(node));
     }
 
-    /// The kernel drops pages in order, and waits for each that is being read. On a host that is cut off such a read
-    /// does not end, so the pages between the reads are dropped first.
+    /// The kernel drops pages in order, and waits for each that is being read. On a partitioned host such a read does
+    /// not end, so the pages between the reads are dropped first.
     fn drop_idle_pages(&self, node: u64) {
         if !self.get(node).is_some_and(|file| file.has_pages) {
             return;
@@ -298,8 +311,9 @@ impl Files {
         }
     }
 
-    /// Serves a write through `node`. The kernel keeps that node's pages in step with it, but not those of the file's
-    /// other nodes. They are dropped before the write, which sends their stores first, and again after it.
+    /// Serves a write through `node`. The kernel keeps that node's pages in step with the write, but not the pages of
+    /// the file's aliases. Those are dropped before the write, which writes back their changes first, and again after
+    /// it.
     pub fn keep_aliases_fresh<T>(
         &self,
         inode: InodeId,
@@ -319,14 +333,15 @@ impl Files {
         outcome
     }
 
-    /// Leaves a node without pages alone, for this also makes the kernel ignore the answers on their way to it.
+    /// Skips a node that has no pages, because dropping pages also makes the kernel ignore the attributes in replies
+    /// that are in flight.
     fn drop_nodes_pages(&self, node: u64) {
         if self.get(node).is_some_and(|file| file.has_pages) {
             self.device.drop_pages(node);
         }
     }
 
-    /// Serves and answers a call whose attributes the kernel adopts however late they arrive.
+    /// Serves and answers a call whose attributes the kernel applies however late they arrive.
     pub fn force_update<T>(&self, node: u64, thread: u32, serve_and_answer: impl FnOnce() -> T) -> T {
         self.change(node, |file| file.forced_updates_begun += 1);
         let outcome = serve_and_answer();
@@ -339,23 +354,23 @@ impl Files {
     }
 
     /// Fetches the attributes for `thread`'s `GETATTR`, and raises the kernel's size to theirs.
-    pub fn report(
+    pub fn getattr(
         &self,
         node: u64,
         thread: u32,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Attributes> {
         let Some(before) = self.after_forced_update(node) else { return fetch() };
-        let asked = Instant::now();
+        let fetched_after = Instant::now();
         let attributes = fetch()?;
         let size = attributes.size;
         self.change(node, |file| {
-            file.sizes.hear(size, asked);
+            file.sizes.record_unlocked_reply(size, fetched_after);
             file.sizes.begin_raise(size);
         });
         let now = self.get(node).unwrap_or_else(|| before.clone());
-        let least = before.least.max(now.least).min(now.least_before_growth.unwrap_or(u64::MAX));
-        if least < size || now.sizes.may_lag() {
+        let min_size = before.min_size.max(now.min_size).min(now.min_size_before_growth.unwrap_or(u64::MAX));
+        if min_size < size || now.sizes.may_lag() {
             before
                 .forcing_thread
                 .filter(|&forcing_thread| forcing_thread != thread)
@@ -367,22 +382,25 @@ impl Files {
                 self.drop_nodes_pages(node);
             }
             self.change(node, |file| {
-                if file.falls == before.falls && file.forced_updates_begun == before.forced_updates_answered {
-                    (file.least, file.forcing_thread) = (file.least.max(size), None);
-                    file.least_before_growth.take_if(|_| file.least == size);
+                if file.shrinks == before.shrinks
+                    && file.forced_updates_begun == before.forced_updates_answered
+                {
+                    (file.min_size, file.forcing_thread) = (file.min_size.max(size), None);
+                    file.min_size_before_growth.take_if(|_| file.min_size == size);
                 }
             });
         }
         self.change(node, |file| {
-            file.tell(size, asked);
+            file.record_reported_size(size, fetched_after);
             file.sizes.end_raise(size);
-            file.check_access(&attributes, asked);
+            file.check_access(&attributes, fetched_after);
         });
         Ok(attributes)
     }
 
-    /// A call that is imposing a size now may have chosen it long ago. Later ones cannot, so they are not waited for.
-    fn after_forced_update(&self, node: u64) -> Option<Remembered> {
+    /// Waits for the forced updates that are in progress, whose sizes may be long out of date, and returns the node's
+    /// state. Later ones fetch a newer size, so they are not waited for.
+    fn after_forced_update(&self, node: u64) -> Option<KernelFile> {
         let mut table = self.table.lock();
         let begun = table.get(&node)?.forced_updates_begun;
         self.update_forced.wait_while(&mut table, |table| {
@@ -391,11 +409,11 @@ impl Files {
         table.get(&node).cloned()
     }
 
-    fn get(&self, node: u64) -> Option<Remembered> {
+    fn get(&self, node: u64) -> Option<KernelFile> {
         self.table.lock().get(&node).cloned()
     }
 
-    fn change(&self, node: u64, change: impl FnOnce(&mut Remembered)) {
+    fn change(&self, node: u64, change: impl FnOnce(&mut KernelFile)) {
         self.table.lock().get_mut(&node).map(change);
     }
 }
@@ -406,11 +424,11 @@ mod tests {
 
     #[test]
     fn a_short_page_read_can_give_the_kernel_a_size_that_it_ignored_in_a_stat() {
-        let (mut file, asked) = (Remembered::default(), Instant::now());
+        let (mut file, fetched_after) = (KernelFile::default(), Instant::now());
         // Another host has truncated the file to 19 bytes. The kernel ignores the `stat`, as its write overtook that.
         file.sizes.note_write(39..40, 39, None);
-        file.tell(19, asked);
-        assert!(file.sizes.is_passed(19));
+        file.record_reported_size(19, fetched_after);
+        assert!(file.sizes.rules_out_append_at(19));
         file.note_end_of_pages(19);
         assert!(file.sizes.may_have_been(19) && file.sizes.may_have_been(40));
     }

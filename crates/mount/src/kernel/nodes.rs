@@ -1,21 +1,21 @@
-//! The kernel's *nodes*: the IDs under which it knows inodes. An inode can have several, which all report its `st_ino`.
+//! *FUSE nodes*: the IDs under which the kernel knows inodes. An inode can have several, which all report its `st_ino`.
 //!
 //! For a `rename` the kernel locks both directories and looks up both names. If they lead to one node, it reports
-//! success without telling the mount, as POSIX wants for hard links. Should another host make that very move between
-//! the two lookups, both hosts would believe that they had claimed the file. So each node records the names under which
-//! it was shown, its [`Place`]s, and:
+//! success without telling the mount, as POSIX wants for hard links. If another host makes the same move between the
+//! two lookups, both hosts would believe that their rename had succeeded. So each node records the names for which it
+//! was returned, each as a [`Dentry`], and:
 //!
-//! - A lookup returns a node that has other places only if all of them lead to the inode at one moment during that
+//! - A lookup returns a node that has other dentries only if all of them lead to the inode at one moment during that
 //!   lookup. Hard links therefore share a node, and its pages. Otherwise the lookup returns a new node, so that the
 //!   kernel sends the rename and meta decides.
-//! - A node that fails this check *loses* its places. A rename that looked up one of them may still be running, so the
-//!   node gains no place by a lookup again. It goes on working for whoever has it open. See [`Nodes::hand_over`].
-//! - This host's own renames and removals edit the places directly. The kernel holds the directories' locks for them, so
-//!   no other rename is between its lookups there.
+//! - A node that fails this check is *detached* from its dentries. A rename that looked up one of them may still be
+//!   running, so no lookup gives the node a new dentry. Open files go on using it. See [`Nodes::transfer_dentry`].
+//! - This host's own renames and removals edit the dentries directly. The kernel holds the directories' locks for them,
+//!   so no other rename is between its lookups there.
 //!
-//! A directory's node never has two places. The kernel allows a directory one parent, and fails a `rename` with `ESTALE`
-//! if it finds the node under another. Within one parent the node follows another host's rename, so that `getcwd` does
-//! too, unless the lookup may be a rename's second: see [`Nodes::show_directory`].
+//! A directory's node never has two dentries. The kernel allows a directory one parent, and fails a `rename` with
+//! `ESTALE` if it finds the node under another. Within one parent the node follows another host's rename, so that
+//! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`].
 //!
 //! `files` also asks for a new node when another host changes a file's owner or mode.
 
@@ -30,12 +30,12 @@ use super::renamers::Renamers;
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
-/// Each lookup checks all of a node's places. Further hard links get another node.
-const MAX_PLACES: usize = 16;
+/// Each lookup checks all of a node's dentries. Further hard links get another node.
+const MAX_DENTRIES: usize = 16;
 
 /// A name in a directory, as the kernel knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Place {
+pub struct Dentry {
     /// The kernel locks a directory by its node, and a directory can have several.
     parent_node: u64,
     pub parent: InodeId,
@@ -49,69 +49,70 @@ pub struct Nodes(Mutex<Table>);
 #[derive(Default)]
 struct Table {
     /// The oldest first.
-    known: HashMap<InodeId, Vec<Known>>,
+    known: HashMap<InodeId, Vec<Node>>,
     /// The nodes whose ID is not their inode's number.
     aliases: HashMap<u64, InodeId>,
-    /// Advances whenever a node is made or loses its places.
+    /// Advances whenever a node is made or detached.
     clock: u64,
 }
 
-struct Known {
+struct Node {
     node: u64,
     lookups: u64,
-    places: Vec<Place>,
-    /// When it was made, unless a lookup has given it a second place since.
+    dentries: Vec<Dentry>,
+    /// When it was made, unless a lookup has given it a second dentry since.
     made_at: Option<u64>,
-    /// When it last lost its places.
-    lost_at: Option<u64>,
+    /// When it was last detached from its dentries.
+    detached_at: Option<u64>,
     /// Kept for directories only.
     renamers: Renamers,
 }
 
-impl Known {
-    fn is_only_at(&self, place: &Place) -> bool {
-        self.places == std::slice::from_ref(place)
+impl Node {
+    fn is_only_at(&self, dentry: &Dentry) -> bool {
+        self.dentries == std::slice::from_ref(dentry)
     }
 
-    fn has_room_for(&self, place: &Place) -> bool {
-        self.places.len() < MAX_PLACES || self.places.contains(place)
+    fn has_room_for(&self, dentry: &Dentry) -> bool {
+        self.dentries.len() < MAX_DENTRIES || self.dentries.contains(dentry)
     }
 
-    fn may_be_shown_at(&self, place: &Place, verified: &[u64]) -> bool {
-        let may_have_place =
-            self.places.contains(place) || (self.lost_at.is_none() && self.has_room_for(place));
-        self.is_only_at(place) || (may_have_place && verified.contains(&self.node))
+    fn may_be_returned_for(&self, dentry: &Dentry, verified: &[u64]) -> bool {
+        let may_have_dentry =
+            self.dentries.contains(dentry) || (self.detached_at.is_none() && self.has_room_for(dentry));
+        self.is_only_at(dentry) || (may_have_dentry && verified.contains(&self.node))
     }
 }
 
 impl Table {
-    fn nodes(&mut self, inode: InodeId) -> impl Iterator<Item = &mut Known> {
+    fn nodes(&mut self, inode: InodeId) -> impl Iterator<Item = &mut Node> {
         self.known.get_mut(&inode).into_iter().flatten()
     }
 
-    fn add(&mut self, inode: InodeId, place: &Place) -> u64 {
+    fn add(&mut self, inode: InodeId, dentry: &Dentry) -> u64 {
         self.clock += 1;
         let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
         let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
         self.aliases.extend(is_number_taken.then_some((node, inode)));
-        let (places, made_at) = (vec![place.clone()], Some(self.clock));
-        let known = Known { node, lookups: 1, places, made_at, lost_at: None, renamers: Renamers::default() };
+        let (dentries, made_at) = (vec![dentry.clone()], Some(self.clock));
+        let known =
+            Node { node, lookups: 1, dentries, made_at, detached_at: None, renamers: Renamers::default() };
         self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1)).push(known);
         node
     }
 
-    /// The node that is at `place`, or else one that has another name in the same parent.
-    fn directory_for(&mut self, inode: InodeId, place: &Place) -> Option<&mut Known> {
+    /// The node that is at `dentry`, or else one that has another name in the same parent.
+    fn directory_for(&mut self, inode: InodeId, dentry: &Dentry) -> Option<&mut Node> {
         let is_in_parent =
-            |known: &&mut Known| known.places.iter().any(|it| it.parent_node == place.parent_node);
-        self.nodes(inode).filter(is_in_parent).min_by_key(|known| !known.is_only_at(place))
+            |known: &&mut Node| known.dentries.iter().any(|it| it.parent_node == dentry.parent_node);
+        self.nodes(inode).filter(is_in_parent).min_by_key(|known| !known.is_only_at(dentry))
     }
 
-    fn lose_places(&mut self, inode: InodeId, node: u64) {
+    fn detach_dentries(&mut self, inode: InodeId, node: u64) {
         self.clock += 1;
         let now = self.clock;
         if let Some(known) = self.nodes(inode).find(|known| known.node == node) {
-            (known.places, known.lost_at) = (Vec::new(), Some(now));
+            (known.dentries, known.detached_at) = (Vec::new(), Some(now));
         }
     }
 }
@@ -122,8 +123,8 @@ impl Nodes {
         alias.flatten().unwrap_or(InodeId(node))
     }
 
-    pub fn place(&self, parent_node: u64, name: &[u8]) -> Place {
-        Place { parent_node, parent: self.inode(parent_node), name: name.into() }
+    pub fn dentry(&self, parent_node: u64, name: &[u8]) -> Dentry {
+        Dentry { parent_node, parent: self.inode(parent_node), name: name.into() }
     }
 
     /// The oldest first. Pages and attributes are cached for each node, so an invalidation must reach them all.
@@ -131,62 +132,71 @@ impl Nodes {
         self.0.lock().nodes(inode).map(|known| known.node).collect()
     }
 
-    /// Returns the nodes whose other places are hard links of `place`. The rest of those that have other places lose
-    /// them. `are_links` says whether places all lead to the inode at one moment, and may wait for meta.
-    pub fn verify(&self, inode: InodeId, place: &Place, are_links: impl Fn(&[Place]) -> bool) -> Vec<u64> {
-        let places_to_check = |known: &mut Known| {
-            let others = known.places.iter().filter(|&other| other != place);
-            (!known.is_only_at(place) && known.has_room_for(place))
-                .then(|| (known.node, Vec::from_iter(others.chain([place]).cloned())))
+    /// Returns the nodes whose other dentries are hard links of `dentry`, and detaches the nodes that fail that check.
+    /// `are_links` says whether some dentries all lead to the inode at one moment, and may wait for meta.
+    pub fn verify(&self, inode: InodeId, dentry: &Dentry, are_links: impl Fn(&[Dentry]) -> bool) -> Vec<u64> {
+        let dentries_to_check = |known: &mut Node| {
+            let others = known.dentries.iter().filter(|&other| other != dentry);
+            (!known.is_only_at(dentry) && known.has_room_for(dentry))
+                .then(|| (known.node, Vec::from_iter(others.chain([dentry]).cloned())))
         };
-        let checks = Vec::from_iter(self.0.lock().nodes(inode).filter_map(places_to_check));
+        let checks = Vec::from_iter(self.0.lock().nodes(inode).filter_map(dentries_to_check));
         let mut verified = Vec::new();
-        for (node, places) in checks {
-            if places.len() == 1 || are_links(&places) {
+        for (node, dentries) in checks {
+            if dentries.len() == 1 || are_links(&dentries) {
                 verified.push(node);
             } else {
-                self.0.lock().lose_places(inode, node);
+                self.0.lock().detach_dentries(inode, node);
             }
         }
         verified
     }
 
-    /// Counts a lookup that found `inode` at `place`, and returns the node for its answer: the oldest that may be shown
-    /// there and `suits` the caller, or else a new one. `verified` comes from [`Self::verify`], during the same lookup.
-    pub fn show(&self, inode: InodeId, place: &Place, verified: &[u64], suits: impl Fn(u64) -> bool) -> u64 {
+    /// Counts a lookup that found `inode` at `dentry`, and chooses the node for its reply: the oldest that may have
+    /// that name and that `is_safe_for` accepts, or else a new one. `verified` comes from [`Self::verify`], during the
+    /// same lookup.
+    pub fn select_node(
+        &self,
+        inode: InodeId,
+        dentry: &Dentry,
+        verified: &[u64],
+        is_safe_for: impl Fn(u64) -> bool,
+    ) -> u64 {
         let table = &mut *self.0.lock();
-        let fit =
-            table.nodes(inode).find(|known| known.may_be_shown_at(place, verified) && suits(known.node));
-        let Some(known) = fit else { return table.add(inode, place) };
+        let fit = table
+            .nodes(inode)
+            .find(|known| known.may_be_returned_for(dentry, verified) && is_safe_for(known.node));
+        let Some(known) = fit else { return table.add(inode, dentry) };
         known.lookups += 1;
-        if !known.places.contains(place) {
-            known.places.push(place.clone());
+        if !known.dentries.contains(dentry) {
+            known.dentries.push(dentry.clone());
             known.made_at = None;
         }
         known.node
     }
 
-    /// As [`Self::show`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a rename come
-    /// from one thread, so it is enough that a thread which may be renaming the node never finds it under a second name.
-    pub fn show_directory(&self, inode: InodeId, place: &Place, thread: Option<u32>) -> u64 {
+    /// As [`Self::select_node`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a
+    /// rename come from one thread, so it is enough that a thread which may be renaming the node never finds it under a
+    /// second name.
+    pub fn select_directory_node(&self, inode: InodeId, dentry: &Dentry, thread: Option<u32>) -> u64 {
         let table = &mut *self.0.lock();
-        let node = match table.directory_for(inode, place) {
+        let node = match table.directory_for(inode, dentry) {
             Some(known)
-                if thread.is_some_and(|thread| known.renamers.may_be_moving_to(thread, &place.name)) =>
+                if thread.is_some_and(|thread| known.renamers.may_be_moving_to(thread, &dentry.name)) =>
             {
                 let refused = known.node;
-                table.lose_places(inode, refused);
-                table.add(inode, place)
+                table.detach_dentries(inode, refused);
+                table.add(inode, dentry)
             }
             Some(known) => {
                 known.lookups += 1;
-                known.places[0].clone_from(place);
+                known.dentries[0].clone_from(dentry);
                 known.node
             }
-            None => table.add(inode, place),
+            None => table.add(inode, dentry),
         };
         if let Some((known, thread)) = table.nodes(inode).find(|known| known.node == node).zip(thread) {
-            known.renamers.note_lookup(thread, &place.name);
+            known.renamers.note_lookup(thread, &dentry.name);
         }
         node
     }
@@ -198,44 +208,53 @@ impl Nodes {
         }
     }
 
-    /// Gives the place of `opened`, a node that the kernel is opening, to an older node for which `is_heir` holds, and
-    /// returns that one.
+    /// Gives the dentry of `opened`, a node that the kernel is opening, to an older node for which `is_successor`
+    /// holds, and returns that one.
     ///
     /// The kernel attaches a new node to a name only under its directory's lock. So every rename to that name which
-    /// began before `opened` was made has finished its lookups, and cannot mistake a node that lost its places earlier.
-    pub fn hand_over(&self, inode: InodeId, opened: u64, is_heir: impl Fn(u64) -> bool) -> Option<u64> {
+    /// began before `opened` was made has finished its lookups, and cannot mistake a node that was detached earlier.
+    pub fn transfer_dentry(
+        &self,
+        inode: InodeId,
+        opened: u64,
+        is_successor: impl Fn(u64) -> bool,
+    ) -> Option<u64> {
         let table = &mut *self.0.lock();
         let nodes = table.known.get_mut(&inode)?;
         let position = nodes.iter().position(|known| known.node == opened)?;
-        let (older, [Known { places, made_at: made_at @ Some(_), .. }, ..]) = nodes.split_at_mut(position)
+        let (older, [Node { dentries, made_at: made_at @ Some(_), .. }, ..]) = nodes.split_at_mut(position)
         else {
             return None;
         };
-        let [place] = &places[..] else { return None };
-        let may_inherit = |known: &Known| {
-            known.lost_at < *made_at && !known.places.contains(place) && known.has_room_for(place)
+        let [dentry] = &dentries[..] else { return None };
+        let may_inherit = |known: &Node| {
+            known.detached_at < *made_at && !known.dentries.contains(dentry) && known.has_room_for(dentry)
         };
-        let heir = older.iter_mut().find(|known| may_inherit(known) && is_heir(known.node))?;
-        heir.places.push(place.clone());
-        heir.made_at = None;
-        let heir = heir.node;
-        table.lose_places(inode, opened);
-        Some(heir)
+        let successor = older.iter_mut().find(|known| may_inherit(known) && is_successor(known.node))?;
+        successor.dentries.push(dentry.clone());
+        successor.made_at = None;
+        let successor = successor.node;
+        table.detach_dentries(inode, opened);
+        Some(successor)
     }
 
     /// This host has removed or replaced a name of `inode`.
-    pub fn note_removal(&self, inode: InodeId, place: &Place) {
-        self.0.lock().nodes(inode).for_each(|known| known.places.retain(|other| other != place));
+    pub fn note_removal(&self, inode: InodeId, dentry: &Dentry) {
+        self.0.lock().nodes(inode).for_each(|known| known.dentries.retain(|other| other != dentry));
     }
 
     /// This host has renamed `inode`, and the kernel moves its own record.
-    pub fn note_move(&self, inode: InodeId, from: &Place, to: &Place) {
+    pub fn note_move(&self, inode: InodeId, from: &Dentry, to: &Dentry) {
         for known in self.0.lock().nodes(inode) {
-            if known.places.contains(from) {
+            if known.dentries.contains(from) {
                 known.renamers = Renamers::default();
             }
-            known.places.retain(|place| place != to);
-            known.places.iter_mut().filter(|place| *place == from).for_each(|place| place.clone_from(to));
+            known.dentries.retain(|dentry| dentry != to);
+            known
+                .dentries
+                .iter_mut()
+                .filter(|dentry| *dentry == from)
+                .for_each(|dentry| dentry.clone_from(to));
         }
     }
 
@@ -264,21 +283,21 @@ mod tests {
 
     const FILE: InodeId = InodeId(7);
 
-    fn place(name: u8) -> Place {
-        Place { parent_node: 1, parent: InodeId(1), name: [name].into() }
+    fn dentry(name: u8) -> Dentry {
+        Dentry { parent_node: 1, parent: InodeId(1), name: [name].into() }
     }
 
     /// A lookup of `name`, while the file's names are the bytes of `links`.
     fn look_up(nodes: &Nodes, name: u8, links: &[u8]) -> u64 {
-        let are_links = |places: &[Place]| places.iter().all(|place| links.contains(&place.name[0]));
-        nodes.show(FILE, &place(name), &nodes.verify(FILE, &place(name), are_links), |_| true)
+        let are_links = |dentries: &[Dentry]| dentries.iter().all(|dentry| links.contains(&dentry.name[0]));
+        nodes.select_node(FILE, &dentry(name), &nodes.verify(FILE, &dentry(name), are_links), |_| true)
     }
 
     #[test]
     fn only_a_move_that_the_kernel_did_not_make_gives_a_new_node() {
         let nodes = Nodes::default();
         assert_eq!(look_up(&nodes, b'a', b"a"), 7);
-        nodes.note_move(FILE, &place(b'a'), &place(b'b'));
+        nodes.note_move(FILE, &dentry(b'a'), &dentry(b'b'));
         assert_eq!(look_up(&nodes, b'b', b"b"), 7);
         let alias = look_up(&nodes, b'c', b"c");
         assert_ne!(alias, 7);
@@ -299,17 +318,17 @@ mod tests {
         let nodes = Nodes::default();
         look_up(&nodes, b'a', b"a");
         let second = look_up(&nodes, b'b', b"bc");
-        assert_eq!(nodes.hand_over(FILE, second, |_| true), Some(7));
+        assert_eq!(nodes.transfer_dentry(FILE, second, |_| true), Some(7));
         assert_eq!(look_up(&nodes, b'b', b"bc"), 7);
         let third = look_up(&nodes, b'c', b"bc");
         assert_eq!(look_up(&nodes, b'c', b"c"), third);
-        assert_eq!(nodes.hand_over(FILE, third, |node| node == 7), None);
+        assert_eq!(nodes.transfer_dentry(FILE, third, |node| node == 7), None);
     }
 
     #[test]
     fn a_directory_keeps_its_node_under_a_new_name_unless_the_thread_may_be_renaming_it() {
         let nodes = Nodes::default();
-        let look_up = |name, thread| nodes.show_directory(FILE, &place(name), Some(thread));
+        let look_up = |name, thread| nodes.select_directory_node(FILE, &dentry(name), Some(thread));
         assert_eq!([look_up(b'a', 1), look_up(b'a', 2)], [7, 7]);
         nodes.note_getattr(FILE, 7, 1);
         assert_eq!(look_up(b'b', 1), 7);

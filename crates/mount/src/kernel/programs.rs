@@ -1,7 +1,8 @@
 //! The files that are being executed on this host.
 //!
 //! The kernel refuses to open such a file for writing. But for `O_RDONLY | O_TRUNC` it checks only after the mount has
-//! truncated the file, so the call would fail with `ETXTBSY` and yet destroy the program. The mount therefore checks first.
+//! truncated the file, so the call would fail with `ETXTBSY` and yet destroy the program. The mount therefore checks
+//! first.
 
 use std::collections::HashMap;
 
@@ -12,7 +13,7 @@ use rustix::io::{Errno, Result};
 /// The flag that `execve` adds to its `open`.
 const FMODE_EXEC: i32 = 0x20;
 
-/// By the number of the handle that `execve` opened.
+/// The running programs, by the number of the handle that `execve` opened.
 #[derive(Default)]
 pub struct Programs(Mutex<HashMap<u64, InodeId>>);
 

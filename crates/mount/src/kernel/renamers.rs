@@ -1,7 +1,8 @@
 //! The threads that may be between the two lookups of a `rename` of one directory.
 //!
-//! Any lookup that finds the directory may be a rename's first. But nearly every other call goes on to send `GETATTR` for
-//! the directory, to check a permission or to report its attributes, and a rename does not do so before its second lookup.
+//! Any lookup that finds the directory may be a rename's first. But nearly every other call goes on to send `GETATTR`
+//! for the directory, to check a permission or to report its attributes, and a rename does not do so before its second
+//! lookup.
 
 use crate::fuse::caller;
 

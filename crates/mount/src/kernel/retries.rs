@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 /// How long a repeated `open` is expected. It may also never come, if its lookup fails.
-const MAX_RETRY: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// FUSE gives this ID to every thread outside the mount's PID namespace.
 const ANY_HIDDEN_THREAD: u32 = 0;
 
@@ -32,11 +32,11 @@ impl Retries {
         Errno::STALE
     }
 
-    /// Whether the `open` of `node` that `thread` is making now may be a repeated one. Hidden threads look alike, so
-    /// theirs counts as having come only when it names the expected node.
+    /// Whether the `open` of `node` that `thread` is making now may be a repeated one. Threads outside the PID
+    /// namespace all have ID 0, so their record is removed only when the `open` names the expected node.
     pub fn take(&self, thread: u32, node: u64) -> bool {
         let mut retries = self.0.lock();
-        retries.retain(|retry| retry.since.elapsed() < MAX_RETRY);
+        retries.retain(|retry| retry.since.elapsed() < RETRY_TIMEOUT);
         let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
         let is_this_call = |retry: &Retry| {
             retry.thread == thread && (thread != ANY_HIDDEN_THREAD || retry.expected_node == Some(node))

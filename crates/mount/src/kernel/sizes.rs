@@ -1,14 +1,15 @@
-//! The sizes that the kernel may have had for a file, when it made a request that is still to be served.
+//! The sizes that the kernel may have cached for a file when it made a request that has yet to be served.
 //!
-//! The kernel puts its cached size into two kinds of request without saying so: as the offset of an `RWF_APPEND` write,
-//! and as the length of the truncate that follows a failed asynchronous write. [`Sizes`] errs on one side only. It may
-//! hold a size that the kernel never used, which costs a check. It must not miss one, which could cost data.
+//! The kernel puts its cached size into two kinds of request without marking them: as the offset of an `RWF_APPEND`
+//! write, and as the length of the truncate that follows a failed asynchronous write. If another host has changed the
+//! file, obeying either would destroy data. [`Sizes`] therefore over-approximates. A size that the kernel never used
+//! only costs a check, but a missing size could lose data.
 //!
-//! - This host's writes and truncates hold the kernel's lock on the file, so each *replaces* the size before it.
+//! - This host's writes and truncates hold the kernel's inode lock, so each *replaces* the size before it.
 //! - A `stat` or a lookup takes no lock. It can change the size just after an append has chosen its offset, and the
-//!   append can then take any time to arrive. So the earlier size is *kept*, until a request at that very offset has
-//!   been answered or nothing has the file open for writing.
-//! - The kernel cuts a long asynchronous append into several requests, which can be served in any order. So a write
+//!   append can then take any time to arrive. So the earlier size stays possible, until a request at that exact offset
+//!   has been answered or nothing has the file open for writing.
+//! - The kernel splits a long asynchronous append into several requests, which can be served in any order. So a write
 //!   that starts far enough beyond a possible size may be a later part of an append.
 
 use std::ops::Range;
@@ -17,49 +18,52 @@ use std::time::Instant;
 
 use catena_client::Handle;
 
-/// Beyond this many, the lowest kept sizes are merged with all that lies between them.
-const MAX_KEPT_RANGES: usize = 4096;
+/// Beyond this many, the lowest earlier sizes are merged into one range, with all that lies between them.
+const MAX_EARLIER_RANGES: usize = 4096;
 /// Linux shortens any longer write to this.
 const MAX_CALL_BYTES: u64 = 2 << 30;
 
 /// The kernel zeroes its size once in FUSE's `open`, and once more in the truncate that follows.
 const ZEROINGS_IN_OPEN: u8 = 2;
 
-/// What one kernel node may have had for a size.
+/// The set of sizes that the kernel may have cached for one FUSE node.
 #[derive(Clone, Default)]
 pub struct Sizes {
     latest: u64,
     /// Earlier sizes that are still possible, in order. Shared, because every request copies its node's record.
-    kept: Arc<Vec<Range<u64>>>,
-    /// No append that keeps its caller waiting began below this.
+    earlier_sizes: Arc<Vec<Range<u64>>>,
+    /// No synchronous append that is still to be served began below this.
     lowest: u64,
     highest: u64,
     /// When a write last made the kernel's size larger for certain, and that size.
     extended: Option<(Instant, u64)>,
-    unexplained: Option<Unexplained>,
-    /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an `open`
-    /// returns, which can be after other changes of the size. Each comes with how often it can still do so.
+    ambiguous: Option<AmbiguousWrite>,
+    /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an
+    /// `open` returns, which can be after other changes of the size. The count is how many more times the kernel may do
+    /// so.
     opening: Vec<(Handle, u8)>,
-    /// The last handle that was opened with `O_TRUNC`, and the highest size since then. Older handles may still use
-    /// earlier sizes, but that one cannot.
+    /// The last handle that was opened with `O_TRUNC`, and the highest size since then. Requests through older handles
+    /// may carry earlier sizes, but requests through this handle cannot.
     emptied: Option<(Handle, u64)>,
-    /// The kernel may have forgotten some writes in that way, so the end of any later one is a possible size.
+    /// A late `O_TRUNC` open may have zeroed the kernel's size after some writes, so the end of any later write is a
+    /// possible size.
     may_lag: bool,
-    /// Sizes that are being raised by force, which can take effect even after a later truncate.
+    /// Sizes that are being sent with `Device::raise_size`, which can take effect even after a later truncate.
     raising: Vec<u64>,
 }
 
-/// The last write that may have been an append, for all that the mount could find out.
+/// A write that may have been an append, and whose caller could not be inspected to find out.
 #[derive(Clone, Copy)]
-pub struct Unexplained {
+pub struct AmbiguousWrite {
     pub offset: u64,
-    /// It was too short for the kernel to have cut it from the front of a longer call.
+    /// The write is the last request of its system call: it is too short to be an earlier part of a split call.
     pub ends_call: bool,
     /// The kernel's size was at least this by the time it was answered.
     pub raised_to: u64,
 }
 
 impl Sizes {
+    /// The kernel's size is known to be exactly `size`.
     pub fn only(size: u64) -> Self {
         Self { latest: size, lowest: size, highest: size, ..Self::default() }
     }
@@ -67,37 +71,41 @@ impl Sizes {
     pub fn may_have_been(&self, size: u64) -> bool {
         size == self.latest
             || self.raising.contains(&size)
-            || self.kept.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
+            || self.earlier_sizes.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
     /// As [`Self::may_have_been`], for a request that came through `handle`.
     pub fn may_have_been_for(&self, handle: Handle, size: u64) -> bool {
         self.may_have_been(size)
-            && self.emptied.is_none_or(|(emptier, highest)| emptier != handle || size <= highest)
+            && self
+                .emptied
+                .is_none_or(|(truncating_handle, highest)| truncating_handle != handle || size <= highest)
     }
 
-    /// The kernel's size may become `size`.
-    fn reach(&mut self, size: u64) {
-        self.emptied = self.emptied.map(|(emptier, highest)| (emptier, highest.max(size)));
+    /// Records that the kernel's size may become `size` after the last `O_TRUNC` open.
+    fn note_reachable(&mut self, size: u64) {
+        self.emptied =
+            self.emptied.map(|(truncating_handle, highest)| (truncating_handle, highest.max(size)));
     }
 
-    /// Whether a write that ends at `end` grew the file as the kernel knew it, which keeps its caller waiting.
+    /// Whether a write that ends at `end` certainly extends the file as the kernel knows it. The kernel makes such a
+    /// write synchronous.
     pub fn is_extended_by(&self, end: u64) -> bool {
         end > self.highest
     }
 
     /// Whether no append, nor any part of one, can start at `offset`.
-    pub fn is_passed(&self, offset: u64) -> bool {
+    pub fn rules_out_append_at(&self, offset: u64) -> bool {
         offset < self.lowest && !self.may_have_been(offset) && !self.may_lag
     }
 
-    /// Whether the kernel's size may be less than its answers have made it.
+    /// Whether the kernel's size may be lower than the mount's replies imply.
     pub fn may_lag(&self) -> bool {
         self.may_lag
     }
 
     pub fn begin_raise(&mut self, size: u64) {
-        self.reach(size);
+        self.note_reachable(size);
         self.raising.push(size);
     }
 
@@ -113,8 +121,8 @@ impl Sizes {
         let ends_call = write.end - write.start < min_part_bytes;
         // A retry, or a second last part, shows that the earlier call has ended.
         let is_over =
-            |earlier: &mut Unexplained| earlier.offset == write.start || (earlier.ends_call && ends_call);
-        if let Some(earlier) = self.unexplained.take_if(is_over) {
+            |earlier: &mut AmbiguousWrite| earlier.offset == write.start || (earlier.ends_call && ends_call);
+        if let Some(earlier) = self.ambiguous.take_if(is_over) {
             self.lowest = self.lowest.max(earlier.raised_to);
         }
         let later_parts = self.lowest + min_part_bytes..self.highest + MAX_CALL_BYTES;
@@ -125,18 +133,19 @@ impl Sizes {
         }
     }
 
-    /// Call before the kernel is told of `size` by an answer that takes no lock. The size was fetched after `asked`.
-    pub fn hear(&mut self, size: u64, asked: Instant) {
-        self.reach(size);
-        let is_outrun = self.extended.is_some_and(|(time, end)| asked <= time && size < end);
-        if size == self.latest || is_outrun {
+    /// Call before sending `size` in a reply for which the kernel holds no inode lock, such as `GETATTR`.
+    pub fn record_unlocked_reply(&mut self, size: u64, fetched_after: Instant) {
+        self.note_reachable(size);
+        let is_overtaken = self.extended.is_some_and(|(time, end)| fetched_after <= time && size < end);
+        if size == self.latest || is_overtaken {
             return;
         }
-        self.keep(self.latest);
+        self.keep_possible(self.latest);
         if size < self.latest {
-            // An asynchronous write from before the file shrank holds no lock, and must not pass for replacing it.
-            self.keep(size);
-            self.unexplained = None;
+            // An asynchronous write from before the file shrank holds no lock, so it must not count as replacing the
+            // size.
+            self.keep_possible(size);
+            self.ambiguous = None;
         }
         (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
         self.allow_for_zeroing();
@@ -145,16 +154,16 @@ impl Sizes {
     /// For an answer whose size the kernel adopts only if its own size is larger.
     pub fn allow_shrinking_to(&mut self, size: u64) {
         if size < self.highest && size != self.latest {
-            self.keep(size);
+            self.keep_possible(size);
             self.lowest = self.lowest.min(size);
         }
     }
 
-    /// For an answer whose size the kernel adopts while it holds the file's lock.
+    /// For a reply whose size the kernel applies while it holds the inode lock.
     pub fn replace(&mut self, size: u64) {
-        self.reach(size);
+        self.note_reachable(size);
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
-        (self.extended, self.unexplained) = (None, None);
+        (self.extended, self.ambiguous) = (None, None);
         self.allow_for_zeroing();
     }
 
@@ -162,7 +171,7 @@ impl Sizes {
     fn allow_for_zeroing(&mut self) {
         if !self.opening.is_empty() && self.latest != 0 {
             self.may_lag = true;
-            self.keep(0);
+            self.keep_possible(0);
         }
     }
 
@@ -176,38 +185,38 @@ impl Sizes {
         self.opening.retain(|&(opening, _)| opening != handle);
     }
 
-    /// Call before a write is answered. The kernel's size is at least `least` without it.
-    pub fn note_write(&mut self, write: Range<u64>, least: u64, unexplained: Option<Unexplained>) {
-        self.reach(write.end);
+    /// Call before a write is answered. The kernel's size is at least `min_size` without it.
+    pub fn note_write(&mut self, write: Range<u64>, min_size: u64, ambiguous: Option<AmbiguousWrite>) {
+        self.note_reachable(write.end);
         let is_extension = self.is_extended_by(write.end);
         if !write.is_empty() && (is_extension || write.start != self.latest) {
             self.rule_out(write.start);
         }
-        if unexplained.is_none() {
+        if ambiguous.is_none() {
             self.lowest = self.lowest.max(write.end);
         } else if write.start > self.latest {
             // The first part of the same call may be still to come.
-            self.keep(self.latest);
+            self.keep_possible(self.latest);
         }
         self.may_lag &= !is_extension;
         self.latest = self.latest.max(write.end);
         self.allow_for_zeroing();
-        if (least < write.end || self.may_lag) && write.end < self.latest {
+        if (min_size < write.end || self.may_lag) && write.end < self.latest {
             // The kernel may have ignored the latest size.
-            self.keep(write.end);
+            self.keep_possible(write.end);
         }
         if is_extension {
             (self.highest, self.extended) = (write.end, Some((Instant::now(), write.end)));
         }
-        self.unexplained = unexplained.or(self.unexplained);
+        self.ambiguous = ambiguous.or(self.ambiguous);
     }
 
     /// Call before a write is refused.
-    pub fn note_refusal(&mut self, write: Unexplained, end: u64) {
-        self.reach(end);
+    pub fn note_refusal(&mut self, write: AmbiguousWrite, end: u64) {
+        self.note_reachable(end);
         if !self.may_have_been(write.offset) && end > write.raised_to {
             // If an earlier part of the call succeeds, the kernel counts this part in its size too.
-            self.keep(end);
+            self.keep_possible(end);
             self.highest = self.highest.max(end);
         }
         if let Some((_, zeroings)) = self.opening.iter_mut().find(|it| write.offset == 0 && it.1 > 0) {
@@ -216,47 +225,49 @@ impl Sizes {
         } else if write.offset < write.raised_to {
             self.rule_out(write.offset);
         }
-        self.unexplained = Some(write);
+        self.ambiguous = Some(write);
     }
 
-    /// For when no request can be on its way, and the kernel's size is at least `least`.
-    pub fn settle(&mut self, least: u64) {
-        let least = if self.may_lag { 0 } else { least };
-        let passed = self.first_ending_after(least);
-        Arc::make_mut(&mut self.kept).drain(..passed);
-        self.lowest = least;
-        self.highest = self.kept.last().map_or(0, |range| range.end - 1).max(self.latest);
+    /// Forgets the sizes that are no longer possible. Call only when no request can be in flight, and the kernel's size
+    /// is at least `min_size`.
+    pub fn prune(&mut self, min_size: u64) {
+        let min_size = if self.may_lag { 0 } else { min_size };
+        let passed = self.first_ending_after(min_size);
+        Arc::make_mut(&mut self.earlier_sizes).drain(..passed);
+        self.lowest = min_size;
+        self.highest = self.earlier_sizes.last().map_or(0, |range| range.end - 1).max(self.latest);
     }
 
-    /// For when the kernel's size is something else, and the request that carried `size` is being answered.
+    /// Removes `size` from the earlier sizes. Call only when the kernel's size is something else, and the request that
+    /// carried `size` is being answered.
     pub fn rule_out(&mut self, size: u64) {
         self.make_room();
         let index = self.first_ending_after(size);
-        if let Some(range) = self.kept.get(index).filter(|range| range.start <= size).cloned() {
+        if let Some(range) = self.earlier_sizes.get(index).filter(|range| range.start <= size).cloned() {
             let rest = [range.start..size, size + 1..range.end].into_iter().filter(|rest| !rest.is_empty());
-            Arc::make_mut(&mut self.kept).splice(index..=index, rest);
+            Arc::make_mut(&mut self.earlier_sizes).splice(index..=index, rest);
         }
     }
 
-    fn keep(&mut self, size: u64) {
+    fn keep_possible(&mut self, size: u64) {
         let index = self.first_ending_after(size);
-        if self.kept.get(index).is_none_or(|range| size < range.start) {
-            Arc::make_mut(&mut self.kept).insert(index, size..size + 1);
+        if self.earlier_sizes.get(index).is_none_or(|range| size < range.start) {
+            Arc::make_mut(&mut self.earlier_sizes).insert(index, size..size + 1);
             self.make_room();
         }
     }
 
     fn make_room(&mut self) {
-        if self.kept.len() > MAX_KEPT_RANGES {
-            let kept = Arc::make_mut(&mut self.kept);
-            let merged = MAX_KEPT_RANGES / 8;
-            kept[merged].start = kept[0].start;
-            kept.drain(..merged);
+        if self.earlier_sizes.len() > MAX_EARLIER_RANGES {
+            let earlier_sizes = Arc::make_mut(&mut self.earlier_sizes);
+            let merged = MAX_EARLIER_RANGES / 8;
+            earlier_sizes[merged].start = earlier_sizes[0].start;
+            earlier_sizes.drain(..merged);
         }
     }
 
     fn first_ending_after(&self, size: u64) -> usize {
-        self.kept.partition_point(|range| range.end <= size)
+        self.earlier_sizes.partition_point(|range| range.end <= size)
     }
 }
 
@@ -270,7 +281,7 @@ mod tests {
     fn a_size_that_a_stat_has_passed_is_possible_until_a_write_comes_at_it() {
         let mut sizes = Sizes::only(0);
         sizes.note_write(0..10, 0, None);
-        sizes.hear(20, Instant::now());
+        sizes.record_unlocked_reply(20, Instant::now());
         sizes.note_write(20..30, 20, None);
         assert_eq!(
             [0, 10, 15, 20, 30].map(|size| sizes.may_have_been(size)),
@@ -281,10 +292,10 @@ mod tests {
     }
 
     #[test]
-    fn a_stat_that_this_hosts_own_write_outran_adds_no_size() {
-        let (mut sizes, asked) = (Sizes::only(0), Instant::now());
+    fn a_stat_that_this_hosts_own_write_overtook_adds_no_size() {
+        let (mut sizes, fetched_after) = (Sizes::only(0), Instant::now());
         sizes.note_write(0..10, 0, None);
-        sizes.hear(0, asked);
+        sizes.record_unlocked_reply(0, fetched_after);
         assert_eq!([0, 10].map(|size| sizes.may_have_been(size)), [false, true]);
     }
 
@@ -304,25 +315,28 @@ mod tests {
         let mut sizes = Sizes::only(0);
         sizes.note_truncating_open(Handle(1));
         sizes.replace(2);
-        assert!(sizes.may_have_been(0) && !sizes.is_passed(0));
+        assert!(sizes.may_have_been(0) && !sizes.rules_out_append_at(0));
     }
 
     #[test]
     fn a_size_from_before_a_truncating_open_is_possible_only_for_other_handles() {
         let mut sizes = Sizes::only(5000);
-        sizes.hear(0, Instant::now());
+        sizes.record_unlocked_reply(0, Instant::now());
         sizes.note_truncating_open(Handle(2));
         assert_eq!([1, 2].map(|handle| sizes.may_have_been_for(Handle(handle), 5000)), [true, false]);
-        sizes.hear(5000, Instant::now());
+        sizes.record_unlocked_reply(5000, Instant::now());
         assert!(sizes.may_have_been_for(Handle(2), 5000));
     }
 
     #[test]
     fn no_size_is_forgotten_for_lack_of_room_and_each_can_still_be_ruled_out() {
         let mut sizes = Sizes::only(0);
-        let heard = (1..3 * MAX_KEPT_RANGES as u64).map(|step| step * 10);
-        heard.clone().for_each(|size| sizes.hear(size, Instant::now()));
-        assert!(sizes.kept.len() <= MAX_KEPT_RANGES && heard.clone().all(|size| sizes.may_have_been(size)));
+        let reported = (1..3 * MAX_EARLIER_RANGES as u64).map(|step| step * 10);
+        reported.clone().for_each(|size| sizes.record_unlocked_reply(size, Instant::now()));
+        assert!(
+            sizes.earlier_sizes.len() <= MAX_EARLIER_RANGES
+                && reported.clone().all(|size| sizes.may_have_been(size))
+        );
         sizes.rule_out(50);
         assert_eq!([40, 50, 60].map(|size| sizes.may_have_been(size)), [true, false, true]);
     }
@@ -332,9 +346,9 @@ mod tests {
         let mut sizes = Sizes::only(10);
         for part in [2010..2500, 1010..2010, 10..1010] {
             assert!(sizes.check_write(&part, PART).is_some(), "{part:?}");
-            sizes.hear(5000, Instant::now());
+            sizes.record_unlocked_reply(5000, Instant::now());
             let ends_call = part.end - part.start < PART;
-            sizes.note_refusal(Unexplained { offset: part.start, ends_call, raised_to: 5000 }, part.end);
+            sizes.note_refusal(AmbiguousWrite { offset: part.start, ends_call, raised_to: 5000 }, part.end);
         }
         assert_eq!([10..1010, 1010..2010].map(|retry| sizes.check_write(&retry, PART)), [None, None]);
     }

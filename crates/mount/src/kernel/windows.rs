@@ -1,10 +1,10 @@
 //! Chooses how much the kernel reads around a page fault in each file: its read-ahead *window*.
 //!
-//! The usual 128 KiB is too much for a loader that takes a few tokens from each place, and too little for one that takes
-//! megabytes. FUSE has only one setting for a whole mount, but the kernel copies it into each file as it is opened. So the
-//! mount learns from a file's page reads, and changes the setting just before it answers an `open`.
+//! The default 128 KiB is too much for a loader that takes a few tokens from each place, and too little for one that
+//! takes megabytes. FUSE has only one setting for a whole mount, but the kernel copies it into each file as it is
+//! opened. So the mount learns from a file's page reads, and changes the setting just before it answers an `open`.
 //!
-//! Two opens at the same moment can get each other's window. That costs time, and never a wrong byte.
+//! Two opens at the same moment can get each other's window. That affects only performance.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -15,19 +15,19 @@ use parking_lot::Mutex;
 use crate::fuse::ReadAheadSetting;
 
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
-const USUAL_BYTES: u64 = 128 << 10;
-const WIDE_BYTES: u64 = 256 << 10;
+const DEFAULT_WINDOW_BYTES: u64 = 128 << 10;
+const WIDE_WINDOW_BYTES: u64 = 256 << 10;
 /// A run wastes up to two windows at its ends, so only runs of this length get the wide one.
-const LONG_RUN_BYTES: u64 = 8 * WIDE_BYTES;
+const LONG_RUN_BYTES: u64 = 8 * WIDE_WINDOW_BYTES;
 /// Bounds the weight of one scan of a whole file.
 const MAX_MEAN_RUN_BYTES: u64 = 4 * LONG_RUN_BYTES;
 const RECENT_RUNS: usize = 32;
-const CONVINCING_RUNS: u64 = 16;
+const MIN_RUNS_TO_NARROW: u64 = 16;
 /// How long the setting is not narrowed after an `open`, whose caller has yet to wake and copy it.
-const WAKING: Duration = Duration::from_micros(500);
+const WAKE_UP_DELAY: Duration = Duration::from_micros(500);
 
 /// The windows of all files.
-pub struct Windows {
+pub struct ReadAheadWindows {
     /// By node.
     faults: Mutex<HashMap<u64, Faults>>,
     /// `None` if this process may not change it.
@@ -53,8 +53,9 @@ struct Faults {
 
 impl Faults {
     fn note(&mut self, read: Range<u64>) {
-        let is_near =
-            |last: &Range<u64>| last.start.abs_diff(read.start) <= USUAL_BYTES + (last.end - last.start);
+        let is_near = |last: &Range<u64>| {
+            last.start.abs_diff(read.start) <= DEFAULT_WINDOW_BYTES + (last.end - last.start)
+        };
         if let Some(position) = self.recent.iter().rposition(is_near) {
             self.recent.remove(position);
             self.further_bytes =
@@ -62,7 +63,7 @@ impl Faults {
         } else {
             self.runs += 1;
         }
-        if self.runs == 4 * CONVINCING_RUNS {
+        if self.runs == 4 * MIN_RUNS_TO_NARROW {
             (self.runs, self.further_bytes) = (self.runs / 2, self.further_bytes / 2);
         }
         if self.recent.len() == RECENT_RUNS {
@@ -74,14 +75,14 @@ impl Faults {
     /// `None` leaves the choice to the operator's setting.
     fn window(&self) -> Option<u64> {
         match self.further_bytes.checked_div(self.runs)? {
-            LONG_RUN_BYTES.. => Some(WIDE_BYTES),
+            LONG_RUN_BYTES.. => Some(WIDE_WINDOW_BYTES),
             mean => Some(mean.next_power_of_two().max(MIN_WINDOW_BYTES))
-                .filter(|&window| window < USUAL_BYTES && self.runs >= CONVINCING_RUNS),
+                .filter(|&window| window < DEFAULT_WINDOW_BYTES && self.runs >= MIN_RUNS_TO_NARROW),
         }
     }
 }
 
-impl Windows {
+impl ReadAheadWindows {
     pub fn new(file: Option<ReadAheadSetting>) -> Self {
         let setting =
             file.map(|file| Mutex::new(Setting { file, changed: None, narrows_from: Instant::now() }));
@@ -109,20 +110,21 @@ impl Windows {
 impl Setting {
     fn change(&mut self, window: Option<u64>) -> std::io::Result<()> {
         let now = Instant::now();
-        if window.is_none_or(|window| window > USUAL_BYTES) {
-            self.narrows_from = now + WAKING;
+        if window.is_none_or(|window| window > DEFAULT_WINDOW_BYTES) {
+            self.narrows_from = now + WAKE_UP_DELAY;
         } else if now < self.narrows_from {
             return Ok(());
         }
         if window == self.changed.map(|(window, _)| window) {
             return Ok(());
         }
-        let operators = self.changed.map_or_else(|| self.file.get(), |(_, before)| Ok(before))?;
+        let configured = self.changed.map_or_else(|| self.file.get(), |(_, before)| Ok(before))?;
         // An operator who has chosen a still wider window keeps it for long runs.
-        let bytes = window
-            .map_or(operators, |window| if window > USUAL_BYTES { window.max(operators) } else { window });
+        let bytes = window.map_or(configured, |window| {
+            if window > DEFAULT_WINDOW_BYTES { window.max(configured) } else { window }
+        });
         self.file.set(bytes)?;
-        self.changed = window.map(|window| (window, operators));
+        self.changed = window.map(|window| (window, configured));
         Ok(())
     }
 }
@@ -134,7 +136,7 @@ mod tests {
     /// Reads samples at scattered places as the kernel would, with the window that each `open` gets.
     fn window_after(faults: &mut Faults, sample_bytes: u64) -> Option<u64> {
         for sample in 1..1000 {
-            let (start, window) = (sample << 30, faults.window().unwrap_or(USUAL_BYTES));
+            let (start, window) = (sample << 30, faults.window().unwrap_or(DEFAULT_WINDOW_BYTES));
             let offsets = (start - window / 2..start + sample_bytes + window / 4).step_by(window as usize);
             offsets.for_each(|offset| faults.note(offset..offset + window));
         }
@@ -145,6 +147,6 @@ mod tests {
     fn the_window_follows_the_size_of_the_samples() {
         let mut faults = Faults::default();
         let windows = [2 << 10, 4 << 20, 512 << 10, 2 << 10].map(|bytes| window_after(&mut faults, bytes));
-        assert_eq!(windows, [Some(MIN_WINDOW_BYTES), Some(WIDE_BYTES), None, Some(MIN_WINDOW_BYTES)]);
+        assert_eq!(windows, [Some(MIN_WINDOW_BYTES), Some(WIDE_WINDOW_BYTES), None, Some(MIN_WINDOW_BYTES)]);
     }
 }

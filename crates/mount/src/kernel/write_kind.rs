@@ -2,13 +2,13 @@
 //!
 //! The kernel turns a write with `RWF_APPEND` into one at its [cached size](super::sizes), with no mark on it. Nor does
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if it would replace data, unless the caller's own
-//! request is found in `/proc` and settles the matter. So a failure here can cost a retry, but never data.
+//! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 
 use catena_client::WriteKind;
 
 use crate::fuse::abi::{InHeader, TransferIn};
-use crate::fuse::asked::{AskedWrite, CallerMemory};
 use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::caller_memory::{CallerMemory, CallerWrite};
 use crate::fuse::with_deadline;
 
 /// A write as the kernel sent it.
@@ -22,15 +22,15 @@ pub struct Received<'request> {
 impl Received<'_> {
     /// `caller_waits` says that the kernel keeps the calling thread until this write is answered.
     ///
-    /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc` needs.
-    /// So the thread that must answer the write never inspects such a caller itself.
+    /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
+    /// needs. So the thread that must answer the write never inspects such a caller itself.
     pub fn write_kind(self, caller_waits: bool) -> WriteKind {
         let Self { header, request, .. } = self;
         let found = if caller_waits || caller::is_in_other_namespace(header.pid) {
-            self.ask_caller()
+            self.inspect_caller()
         } else {
             let bytes = self.bytes.to_vec();
-            with_deadline(move || Received { header, request, bytes: &bytes }.ask_caller()).flatten()
+            with_deadline(move || Received { header, request, bytes: &bytes }.inspect_caller()).flatten()
         };
         found.unwrap_or(if self.has_o_append() { WriteKind::Append } else { WriteKind::Unknown })
     }
@@ -39,50 +39,50 @@ impl Received<'_> {
         self.request.flags & libc::O_APPEND != 0
     }
 
-    fn ask_caller(self) -> Option<WriteKind> {
+    fn inspect_caller(self) -> Option<WriteKind> {
         let (thread, call) = (self.header.pid, caller::system_call(self.header.pid)?);
         let memory = CallerMemory::new(thread);
         match call {
-            SystemCall::Write(asked) if let Some(write_kind) = self.judge_call(&memory, asked) => {
+            SystemCall::Write(write) if let Some(write_kind) = self.classify_sync_write(&memory, write) => {
                 Some(write_kind)
             }
             _ if self.has_o_append() => None,
             SystemCall::IoSubmit { list_address, count } => {
-                self.judge_queue(&memory, &memory.submitted(list_address, count).ok()?)
+                self.classify_queued_write(&memory, &memory.submitted(list_address, count).ok()?)
             }
-            _ => self.judge_queue(&memory, &memory.in_rings()?),
+            _ => self.classify_queued_write(&memory, &memory.in_rings()?),
         }
     }
 
     /// The thread is in a synchronous write. This request may still be an asynchronous one that it made earlier.
-    fn judge_call(self, memory: &CallerMemory, asked: AskedWrite) -> Option<WriteKind> {
+    fn classify_sync_write(self, memory: &CallerMemory, write: CallerWrite) -> Option<WriteKind> {
         let thread = self.header.pid;
-        if self.has_o_append() && asked.flags & libc::RWF_NOAPPEND == 0 {
+        if self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0 {
             return Some(WriteKind::Append);
         }
-        let position = caller::position_in(thread, asked.descriptor?, self.header.node)?;
-        let length = memory.length(&asked).filter(|_| !caller::works_for_ring(thread))?;
-        if is_append(&asked) {
+        let position = caller::position_in(thread, write.descriptor?, self.header.node)?;
+        let length = memory.length(&write).filter(|_| !caller::is_io_uring_worker(thread))?;
+        if is_append(&write) {
             // The kernel sends the parts of a long call one after the other.
-            let fits = length > self.bytes.len() as u64 || memory.holds(&asked, 0, self.bytes);
+            let fits = length > self.bytes.len() as u64 || memory.holds(&write, 0, self.bytes);
             return fits.then_some(WriteKind::Append);
         }
-        let skipped = self.request.offset.checked_sub(asked.offset.unwrap_or(position))?;
+        let skipped = self.request.offset.checked_sub(write.offset.unwrap_or(position))?;
         (skipped < length).then_some(WriteKind::Offset)
     }
 
     /// A ring's entry can outlast its write or be reused before it, so only one with the very same bytes counts. The
     /// parts of a long append come in any order, so none of them can be put at the end.
-    fn judge_queue(self, memory: &CallerMemory, queue: &[AskedWrite]) -> Option<WriteKind> {
-        let fits = |asked: &AskedWrite| {
-            let skipped = match asked.offset {
-                Some(start) if !is_append(asked) => self.request.offset.checked_sub(start),
-                _ => (memory.length(asked) == Some(self.bytes.len() as u64)).then_some(0),
+    fn classify_queued_write(self, memory: &CallerMemory, queue: &[CallerWrite]) -> Option<WriteKind> {
+        let fits = |write: &CallerWrite| {
+            let skipped = match write.offset {
+                Some(start) if !is_append(write) => self.request.offset.checked_sub(start),
+                _ => (memory.length(write) == Some(self.bytes.len() as u64)).then_some(0),
             };
-            skipped.is_some_and(|skipped| memory.holds(asked, skipped, self.bytes))
-                && memory.is_to(asked, self.header.node)
+            skipped.is_some_and(|skipped| memory.holds(write, skipped, self.bytes))
+                && memory.is_to(write, self.header.node)
         };
-        let any_fits = |appends| queue.iter().any(|asked| is_append(asked) == appends && fits(asked));
+        let any_fits = |appends| queue.iter().any(|write| is_append(write) == appends && fits(write));
         match (any_fits(true), any_fits(false)) {
             (true, false) => Some(WriteKind::Append),
             (false, true) => Some(WriteKind::Offset),
@@ -91,6 +91,6 @@ impl Received<'_> {
     }
 }
 
-fn is_append(asked: &AskedWrite) -> bool {
-    asked.flags & libc::RWF_APPEND != 0
+fn is_append(write: &CallerWrite) -> bool {
+    write.flags & libc::RWF_APPEND != 0
 }

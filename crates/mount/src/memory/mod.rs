@@ -1,15 +1,15 @@
 //! Bounds the memory that requests hold, however many callers there are.
 //!
 //! A small request is copied out of the buffer that received it, and costs little more than its thread.
-//! Large reads and writes wait for a budget, in the order of their arrival. Neither may hold up other
-//! calls when a chain or a recall stalls it:
+//! Large reads and writes wait for a budget, in the order of their arrival. When a chain or a recall stalls
+//! them, other calls must still be served:
 //!
 //! - A write's bytes arrive with it, and to stop receiving would stop every other call too. So a write
 //!   that is over the budget waits in a temporary file.
 //! - When reads hold all of their budget and none finishes, they give it back and start over in a small
 //!   budget of their own.
 
-mod inbox;
+mod request_buffer;
 
 use std::fs::File;
 use std::io::Write;
@@ -21,28 +21,29 @@ use bytes::Bytes;
 use catena_client::{Budget, Credit, ZeroCopyBuffer};
 use rustix::io::{Errno, Result};
 
-pub use self::inbox::Inbox;
-use self::inbox::Inboxes;
+pub use self::request_buffer::RequestBuffer;
+use self::request_buffer::RequestBuffers;
 use crate::calls::Call;
 
 /// Room for 64 KiB of data, and for any request that is not a write.
 const SMALL_BYTES: usize = 68 << 10;
-const SPARE_INBOX_BYTES: usize = 64 << 20;
+const SPARE_BUFFER_BYTES: usize = 64 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
 /// If no read has taken or returned memory for this long, the reads that hold it count as stalled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Enough for the longest read and the longest write.
 pub const MIN_MIB: u32 = 48;
 
+/// The request buffers, and the budgets for large reads and writes.
 pub struct Memory {
-    pub inboxes: Arc<Inboxes>,
+    pub buffers: Arc<RequestBuffers>,
     reads: Arc<Budget>,
     stalled_reads: Arc<Budget>,
     writes: Arc<Budget>,
 }
 
-/// A request that has been received.
-pub enum Held {
+/// The bytes of a request that has been received and not yet served.
+pub enum HeldRequest {
     Copied(Vec<u8>),
     InPlace { zero_copy: ZeroCopyBuffer, _credit: Credit },
     Spilled { file: File, length: usize },
@@ -52,57 +53,59 @@ impl Memory {
     /// Reads and writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
-            inboxes: Inboxes::new(zero_copy_bytes.saturating_add(SPARE_INBOX_BYTES)),
+            buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
             reads: Budget::timed(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             writes: Budget::new(bytes / 2),
         }
     }
 
-    /// Keeps the first `length` bytes of `inbox`. Waits only if no temporary file can be written.
-    pub fn hold(&self, mut inbox: Inbox, length: usize) -> Held {
-        inbox.touched(length);
+    /// Keeps the first `length` bytes of `buffer`. Waits only if no temporary file can be written.
+    pub fn hold(&self, mut buffer: RequestBuffer, length: usize) -> HeldRequest {
+        buffer.touched(length);
         if length <= SMALL_BYTES {
-            return Held::Copied(inbox[..length].to_vec());
+            return HeldRequest::Copied(buffer[..length].to_vec());
         }
-        let credit = self.writes.try_take(inbox.resident_bytes()).or_else(|| {
-            inbox.shrink_to(length);
-            self.writes.try_take(inbox.resident_bytes())
+        let credit = self.writes.try_take(buffer.resident_bytes()).or_else(|| {
+            buffer.shrink_to(length);
+            self.writes.try_take(buffer.resident_bytes())
         });
         let _credit = match credit {
             Some(credit) => credit,
-            None => match spill(&inbox[..length]) {
-                Ok(file) => return Held::Spilled { file, length },
+            None => match spill(&buffer[..length]) {
+                Ok(file) => return HeldRequest::Spilled { file, length },
                 Err(error) => {
-                    tracing::debug!("cannot set a write aside, so all calls wait behind it: {error}");
+                    tracing::debug!(
+                        "cannot spill a write to a temporary file, so all calls wait behind it: {error}"
+                    );
                     self.writes
-                        .take_with(inbox.resident_bytes(), |_| Result::Ok(()))
+                        .take_with(buffer.resident_bytes(), |_| Result::Ok(()))
                         .expect("nothing ends this wait")
                 }
             },
         };
-        Held::InPlace { zero_copy: inbox.give(length), _credit }
+        HeldRequest::InPlace { zero_copy: buffer.into_zero_copy(length), _credit }
     }
 
     /// Gives `serve` the request's bytes, once there is room for them.
     pub fn open<T>(
         &self,
-        held: Held,
+        held: HeldRequest,
         call: &mut Call,
         serve: impl FnOnce(&[u8], Option<&ZeroCopyBuffer>, &mut Call) -> Result<T>,
     ) -> Result<T> {
         match held {
-            Held::Copied(bytes) => serve(&bytes, None, call),
-            Held::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
-            Held::Spilled { file, length } => {
+            HeldRequest::Copied(bytes) => serve(&bytes, None, call),
+            HeldRequest::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
+            HeldRequest::Spilled { file, length } => {
                 let _credit =
-                    self.writes.take_with(Inbox::resident_for(length), |_| check_interrupt(call))?;
-                let mut inbox = self.inboxes.take()?;
-                inbox.touched(length);
-                inbox.shrink_to(length);
-                file.read_exact_at(&mut inbox[..length], 0).map_err(|_| Errno::IO)?;
+                    self.writes.take_with(RequestBuffer::resident_for(length), |_| check_interrupt(call))?;
+                let mut buffer = self.buffers.take()?;
+                buffer.touched(length);
+                buffer.shrink_to(length);
+                file.read_exact_at(&mut buffer[..length], 0).map_err(|_| Errno::IO)?;
                 drop(file);
-                let zero_copy = inbox.give(length);
+                let zero_copy = buffer.into_zero_copy(length);
                 serve(&zero_copy.bytes, Some(&zero_copy), call)
             }
         }
@@ -114,8 +117,8 @@ impl Memory {
         length: usize,
         call: &mut Call,
         fill: impl Fn() -> Result<Vec<Bytes>>,
-    ) -> Result<Filled> {
-        let fill = |credit| Ok(Filled { parts: fill()?, _credit: credit });
+    ) -> Result<ReadData> {
+        let fill = |credit| Ok(ReadData { parts: fill()?, _credit: credit });
         if length <= SMALL_BYTES {
             return fill(None);
         }
@@ -133,14 +136,14 @@ impl Memory {
     }
 }
 
-/// Bytes that were read, and their place in the budget.
-pub struct Filled {
+/// Bytes that were read, with the credit that accounts for them until they have been sent.
+pub struct ReadData {
     /// Consecutive.
     pub parts: Vec<Bytes>,
     _credit: Option<Credit>,
 }
 
-impl Filled {
+impl ReadData {
     pub fn length(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }
@@ -183,14 +186,14 @@ mod tests {
     #[test]
     fn writes_over_the_budget_wait_outside_memory_and_come_back_whole() {
         let (memory, calls) = (Memory::new(2 * BUDGET_BYTES, 0), Calls::default());
-        let writes: Vec<Held> = (0..12)
+        let writes: Vec<HeldRequest> = (0..12)
             .map(|number| {
-                let mut inbox = memory.inboxes.take().unwrap();
-                inbox[..MAX_DATA_BYTES].fill(number);
-                memory.hold(inbox, MAX_DATA_BYTES)
+                let mut buffer = memory.buffers.take().unwrap();
+                buffer[..MAX_DATA_BYTES].fill(number);
+                memory.hold(buffer, MAX_DATA_BYTES)
             })
             .collect();
-        let in_memory = writes.iter().filter(|held| matches!(held, Held::InPlace { .. })).count();
+        let in_memory = writes.iter().filter(|held| matches!(held, HeldRequest::InPlace { .. })).count();
         assert_eq!(in_memory, BUDGET_BYTES / MAX_DATA_BYTES);
         for (number, held) in (0..).zip(writes) {
             let whole = |bytes: &[u8], _: Option<&ZeroCopyBuffer>, _: &mut Call| {

@@ -103,7 +103,8 @@ impl<S: Service> LeaderClient<S> {
         runtime().block_on(self.call(request, attempt, deadline))
     }
 
-    /// Tries each server once, and moves those that fail to the back. The error is permanent only if every server's was.
+    /// Tries each server once, and moves those that fail to the back. The error is permanent only if every server's
+    /// was.
     ///
     /// For callers that come in thousands and can wait: asking again at once would overload a standby as it takes over.
     pub async fn round(

@@ -127,8 +127,8 @@ pub struct Attributes {
     pub size: u64,
     /// The size less its holes, to the nearest chunk.
     pub allocated_bytes: u64,
-    /// Zeros below this offset may be a *gap*: bytes that nobody wrote, because the file grew past them. Zeros from here
-    /// on must be treated as data. Meta does not store it, so a new leader reports 0.
+    /// Zeros below this offset may be a *gap*: bytes that nobody wrote, because the file grew past them. Zeros from
+    /// here on must be treated as data. Meta does not store it, so a new leader reports 0.
     pub gaps_end: u64,
     /// The access time. Reads do not change it.
     pub accessed: Timestamp,

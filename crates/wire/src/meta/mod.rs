@@ -32,8 +32,9 @@
 //! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
 //!
-//! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable. The client keeps the record,
-//! and counts the call as in flight, until meta reports the record durable. Meanwhile every `Join` lists the record.
+//! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable.
+//! The client keeps the record, and counts the call as in flight, until meta reports the record durable. Meanwhile
+//! every `Join` lists the record.
 //!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
 
@@ -443,11 +444,11 @@ pub enum Operation {
         /// The allocated size that the file would have after the write.
         allocated_bytes: u64,
     },
-    /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
-    /// the first overwrite of the chunk in which the file may end, which must not overtake an [`Self::OrderAppend`].
-    /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
-    /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
-    /// A write that starts inside the file and ends past it gets [`Error::NeedsOwnership`].
+    /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and
+    /// before the first overwrite of the chunk in which the file may end, which must not overtake an
+    /// [`Self::OrderAppend`]. Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly
+    /// with [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile. A write
+    /// that starts inside the file and ends past it gets [`Error::NeedsOwnership`].
     Reserve {
         /// The inode that the operation applies to.
         inode: InodeId,
@@ -465,9 +466,10 @@ pub enum Operation {
         /// `write` returns only after that.
         reserved: Option<Range<u64>>,
     },
-    /// Under [`LeaseMode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among the
-    /// chunks at `needed`, and the holes that follow it, up to `ahead` chunks further. The client may buffer its writes to
-    /// them, and must `Publish` them before it gives up its mode. Answered with [`Reply::Leased`], or as `Reserve` is.
+    /// Under [`LeaseMode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among
+    /// the chunks at `needed`, and the holes that follow it, up to `ahead` chunks further. The client may buffer its
+    /// writes to them, and must `Publish` them before it gives up its mode. Answered with [`Reply::Leased`], or as
+    /// `Reserve` is.
     LeaseRange {
         /// The inode that the operation applies to.
         inode: InodeId,

@@ -1,4 +1,5 @@
-//! What a caller has asked of its kernel, read from its memory. All of it is the caller's to make up.
+//! Reads the arguments of a caller's write system calls from its memory. The caller controls every value, so none
+//! is trusted.
 
 use std::cell::OnceCell;
 use std::fs::File;
@@ -16,9 +17,10 @@ const MAX_RINGS: usize = 1024;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
 const RING_ENTRIES_OFFSET: &str = "10000000";
 
+/// A write as the application submitted it, before the kernel turned it into FUSE requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AskedWrite {
-    /// A ring can name a file by a number of its own instead.
+pub struct CallerWrite {
+    /// `None` if an io_uring entry names a registered file instead of a descriptor.
     pub descriptor: Option<u32>,
     /// `None` is the descriptor's position.
     pub offset: Option<u64>,
@@ -51,14 +53,14 @@ impl ControlBlock {
     const WRITE: u16 = 1;
     const WRITE_VECTOR: u16 = 8;
 
-    fn write(self) -> Option<AskedWrite> {
+    fn write(self) -> Option<CallerWrite> {
         let Self { flags, descriptor, address, length, offset, .. } = self;
         let source = match self.opcode {
             Self::WRITE => Source::Buffer { address, length },
             Self::WRITE_VECTOR => Source::Vector { address, count: length },
             _ => return None,
         };
-        Some(AskedWrite { descriptor: Some(descriptor), offset: Some(offset), flags, source })
+        Some(CallerWrite { descriptor: Some(descriptor), offset: Some(offset), flags, source })
     }
 }
 
@@ -82,7 +84,7 @@ impl RingEntry {
     const VECTOR_WRITES: [u8; 2] = [2, 61];
     const FIXED_FILE: u8 = 1;
 
-    fn write(self) -> Option<AskedWrite> {
+    fn write(self) -> Option<CallerWrite> {
         let (address, length) = (self.address, self.length.into());
         let source = match self.opcode {
             opcode if Self::WRITES.contains(&opcode) => Source::Buffer { address, length },
@@ -91,10 +93,11 @@ impl RingEntry {
         };
         let descriptor = (self.options & Self::FIXED_FILE == 0).then_some(self.descriptor);
         let offset = Some(self.offset).filter(|&offset| offset != u64::MAX);
-        Some(AskedWrite { descriptor, offset, flags: self.flags, source })
+        Some(CallerWrite { descriptor, offset, flags: self.flags, source })
     }
 }
 
+/// The address space of the thread behind a request, read through `/proc`.
 pub struct CallerMemory {
     thread: u32,
     /// Opened at the first read, which a plain `pwrite` never needs.
@@ -112,7 +115,7 @@ impl CallerMemory {
     }
 
     /// The writes of a call to `io_submit` that has not returned.
-    pub fn submitted(&self, list_address: u64, count: u64) -> io::Result<Vec<AskedWrite>> {
+    pub fn submitted(&self, list_address: u64, count: u64) -> io::Result<Vec<CallerWrite>> {
         let mut writes = Vec::new();
         for address in self.array::<usize>(list_address, count.min(MAX_BLOCKS))? {
             writes.extend(self.array::<ControlBlock>(address as u64, 1)?[0].write());
@@ -122,7 +125,7 @@ impl CallerMemory {
 
     /// The writes in all of the process's rings, or `None` if it has mapped none. An entry stays until its place is
     /// used again, which may be long after it has ended or before it has begun.
-    pub fn in_rings(&self) -> Option<Vec<AskedWrite>> {
+    pub fn in_rings(&self) -> Option<Vec<CallerWrite>> {
         let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?;
         let rings =
             Vec::from_iter(String::from_utf8_lossy(&maps).lines().filter_map(ring_in).take(MAX_RINGS));
@@ -134,18 +137,18 @@ impl CallerMemory {
         (!rings.is_empty()).then_some(writes)
     }
 
-    pub fn is_to(&self, write: &AskedWrite, inode: u64) -> bool {
+    pub fn is_to(&self, write: &CallerWrite, inode: u64) -> bool {
         write
             .descriptor
             .is_none_or(|descriptor| caller::position_in(self.thread, descriptor, inode).is_some())
     }
 
-    pub fn length(&self, write: &AskedWrite) -> Option<u64> {
+    pub fn length(&self, write: &CallerWrite) -> Option<u64> {
         self.parts(write).ok()?.into_iter().try_fold(0, |sum: u64, [_, length]| sum.checked_add(length))
     }
 
-    /// Whether `bytes` are what it writes after its first `skipped`.
-    pub fn holds(&self, write: &AskedWrite, mut skipped: u64, mut bytes: &[u8]) -> bool {
+    /// Whether the data of `write`, after its first `skipped` bytes, begins with `bytes`.
+    pub fn holds(&self, write: &CallerWrite, mut skipped: u64, mut bytes: &[u8]) -> bool {
         for [address, length] in self.parts(write).unwrap_or_default() {
             let start = skipped.min(length);
             let (ours, rest) = bytes.split_at(bytes.len().min((length - start) as usize));
@@ -158,7 +161,7 @@ impl CallerMemory {
     }
 
     /// Addresses and lengths.
-    fn parts(&self, write: &AskedWrite) -> io::Result<Vec<[u64; 2]>> {
+    fn parts(&self, write: &CallerWrite) -> io::Result<Vec<[u64; 2]>> {
         match write.source {
             Source::Buffer { address, length } => Ok(vec![[address, length]]),
             Source::Vector { address, count } => self.array(address, count.min(libc::UIO_MAXIOV as u64)),

@@ -1,8 +1,8 @@
 //! Buffers that receive requests.
 //!
-//! Each must have room for the largest write, but costs memory only as far as it has been touched.
-//! Touching fresh memory is slow, so they are kept, and the last one used is the next. One that holds whole chunks
-//! goes to the client as a zero-copy buffer, and comes back when they have been sent.
+//! Each must have room for the largest write, but costs memory only as far as it has been touched. Touching fresh
+//! memory is slow, so buffers are pooled, and the most recently used is reused first. A buffer that holds whole chunks
+//! goes to the client as a zero-copy buffer, and returns to the pool when the chunks have been sent.
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::fuse::{MAX_DATA_BYTES, MAX_REQUEST_BYTES};
 const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-pub struct Inboxes {
+/// The pool of idle buffers, bounded by their resident memory.
+pub struct RequestBuffers {
     max_spare_bytes: usize,
     spare: Mutex<Vec<Region>>,
 }
@@ -48,23 +49,23 @@ impl Region {
 }
 
 /// Returns to its pool when dropped.
-pub struct Inbox {
-    pool: Arc<Inboxes>,
+pub struct RequestBuffer {
+    pool: Arc<RequestBuffers>,
     region: Option<Region>,
 }
 
-impl Inboxes {
+impl RequestBuffers {
     pub fn new(max_spare_bytes: usize) -> Arc<Self> {
         Arc::new(Self { max_spare_bytes, spare: Mutex::default() })
     }
 
-    pub fn take(self: &Arc<Self>) -> Result<Inbox> {
+    pub fn take(self: &Arc<Self>) -> Result<RequestBuffer> {
         let spare = self.spare.lock().pop();
-        Ok(Inbox { pool: self.clone(), region: Some(spare.map_or_else(Region::new, Ok)?) })
+        Ok(RequestBuffer { pool: self.clone(), region: Some(spare.map_or_else(Region::new, Ok)?) })
     }
 }
 
-impl Inbox {
+impl RequestBuffer {
     /// The most memory that touching `length` bytes can cost, but for the header's page.
     pub fn resident_for(length: usize) -> usize {
         length.saturating_sub(HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES)
@@ -94,8 +95,8 @@ impl Inbox {
         }
     }
 
-    /// The first `length` bytes. They keep the inbox from its pool.
-    pub fn give(self, length: usize) -> ZeroCopyBuffer {
+    /// Wraps the first `length` bytes. The buffer returns to its pool when the last reference to them is dropped.
+    pub fn into_zero_copy(self, length: usize) -> ZeroCopyBuffer {
         ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
     }
 
@@ -108,7 +109,7 @@ impl Inbox {
     }
 }
 
-impl Deref for Inbox {
+impl Deref for RequestBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -116,20 +117,20 @@ impl Deref for Inbox {
     }
 }
 
-impl AsRef<[u8]> for Inbox {
+impl AsRef<[u8]> for RequestBuffer {
     fn as_ref(&self) -> &[u8] {
         self
     }
 }
 
-impl DerefMut for Inbox {
+impl DerefMut for RequestBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         let request = self.region().request();
         &mut self.region_mut().map[request]
     }
 }
 
-impl Drop for Inbox {
+impl Drop for RequestBuffer {
     fn drop(&mut self) {
         let mut spare = self.pool.spare.lock();
         let kept: usize = spare.iter().map(|region| region.resident_bytes).sum();
