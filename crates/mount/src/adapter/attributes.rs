@@ -81,8 +81,7 @@ impl Adapter {
             modified: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_ns)?,
         };
         if has(set::HANDLE) {
-            self.files.note_use(node, Handle(request.handle));
-            changes = self.check_truncate(node, header, Handle(request.handle), changes)?;
+            changes = self.check_truncate(node, header, changes)?;
         }
         if has(set::KILL_SUIDGID) && !has(set::MODE) {
             let old = self.client.getattr(inode).errno()?;

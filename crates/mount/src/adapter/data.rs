@@ -31,7 +31,6 @@ impl Adapter {
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
         // The kernel starts over, and its lookup gets either a new node or the node that has the pages.
-        self.programs.check_open(inode, request.flags)?;
         let is_retry = self.retries.take(header.pid, node);
         if self.files.may_have_stale_permissions(node, header.uid) {
             return Err(self.retries.request(header.pid, None));
@@ -39,12 +38,8 @@ impl Adapter {
         if !is_retry && let Some(successor) = self.files.transfer_dentry(inode, node, header.uid) {
             return Err(self.retries.request(header.pid, Some(successor)));
         }
-        let is_alone = self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
+        self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
-        self.programs.note_open(inode, request.flags, Handle(open.handle));
-        if request.flags & libc::O_TRUNC != 0 {
-            self.files.note_emptied(node, Handle(open.handle), is_alone);
-        }
         self.windows.prepare_open(Some(node));
         Ok(open)
     }
@@ -62,8 +57,6 @@ impl Adapter {
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
-        self.files.note_use(node, handle);
-        self.programs.note_release(handle);
         self.unprivileged.note_release(handle);
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
@@ -169,7 +162,6 @@ impl Adapter {
         let Received { header, request, bytes } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
-        self.files.note_use(node, handle);
         let (mut expected_size, caller_waits) = self.files.check_write(node, &range);
         if write.has_o_append() {
             expected_size = Some(offset);
@@ -201,7 +193,6 @@ impl Adapter {
 
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
         let handle = Handle(request.handle);
-        self.files.note_use(node, handle);
         if header.uid != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
@@ -225,7 +216,6 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<WriteOut> {
         let target = self.nodes.inode(request.target_node);
-        self.files.note_use(request.target_node, Handle(request.target));
         // The kernel misses this when it has two nodes for the file.
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);

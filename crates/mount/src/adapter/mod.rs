@@ -22,13 +22,12 @@ use zerocopy::{Immutable, IntoBytes};
 
 use self::privileges::Unprivileged;
 use crate::calls::Call;
-use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
+use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
 use crate::kernel::nodes::Nodes;
-use crate::kernel::programs::Programs;
 use crate::kernel::retries::Retries;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::memory::{Memory, ReadData};
@@ -45,7 +44,6 @@ pub struct Adapter {
     baselines: Arc<Baselines>,
     windows: ReadAheadWindows,
     approvals: Approvals,
-    programs: Programs,
     retries: Retries,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -85,7 +83,6 @@ impl Adapter {
             baselines,
             windows: ReadAheadWindows::new(read_ahead),
             approvals: Approvals::default(),
-            programs: Programs::default(),
             retries: Retries::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -204,7 +201,6 @@ fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
     let mut arguments = request.arguments.clone();
     Ok(match request.header.opcode {
         opcode::SETATTR => Some(node),
-        opcode::OPEN => (arguments.take::<OpenIn>()?.flags & libc::O_TRUNC != 0).then_some(node),
         opcode::LINK => Some(arguments.take()?),
         _ => None,
     })

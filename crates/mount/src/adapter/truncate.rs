@@ -6,7 +6,7 @@
 //! it changes nothing or the caller is seen to be in `ftruncate`. An application retries after the refusal, and the
 //! kernel does not.
 
-use catena_client::{AttributeChanges, Handle, InodeId, NewTime};
+use catena_client::{AttributeChanges, InodeId, NewTime};
 use rustix::io::Result;
 
 use super::{AMBIGUOUS, Adapter, ToErrno};
@@ -19,10 +19,9 @@ impl Adapter {
         &self,
         node: u64,
         header: InHeader,
-        handle: Handle,
         changes: AttributeChanges,
     ) -> Result<AttributeChanges> {
-        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, handle, size)) else {
+        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, size)) else {
             return Ok(changes);
         };
         if is_in_ftruncate(header) {

@@ -26,12 +26,13 @@ const UNNEGOTIATED_PAGES: usize = 32;
 /// Read-ahead, write-back and asynchronous requests in flight. Each may occupy a thread.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
+/// `FUSE_ATOMIC_O_TRUNC` is left out on purpose. Without it, the kernel follows an `OPEN` with a truncate, under its inode
+/// lock. With it, the kernel zeroes its size some time after the reply, and so can undo a later write's.
 const WANTED: u64 = ASYNC_READ
     | ASYNC_DIO
     | BIG_WRITES
     | MAX_PAGES
     | PARALLEL_DIROPS
-    | ATOMIC_O_TRUNC
     | POSIX_LOCKS
     | FLOCK_LOCKS
     | AUTO_INVAL_DATA

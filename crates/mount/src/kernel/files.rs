@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Handle, InodeId};
+use catena_client::{Attributes, InodeId};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
@@ -162,18 +162,16 @@ impl Files {
     }
 
     /// Call before a file is opened. If the file is not yet open for writing, no write can be in flight, so old sizes
-    /// are forgotten. Returns whether they were.
-    pub fn prune_sizes(&self, node: u64, is_writable: impl FnOnce() -> bool) -> bool {
-        let Some(KernelFile { min_size, .. }) = self.get(node) else { return false };
-        let is_alone = !is_writable();
-        if is_alone {
+    /// are forgotten.
+    pub fn prune_sizes(&self, node: u64, is_writable: impl FnOnce() -> bool) {
+        let Some(KernelFile { min_size, .. }) = self.get(node) else { return };
+        if !is_writable() {
             self.change(node, |file| file.sizes.prune(min_size.min(file.min_size)));
         }
-        is_alone
     }
 
-    pub fn may_have_had_size(&self, node: u64, handle: Handle, size: u64) -> bool {
-        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been_for(handle, size))
+    pub fn may_have_had_size(&self, node: u64, size: u64) -> bool {
+        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been(size))
     }
 
     pub fn rules_out_append_at(&self, node: u64, offset: u64) -> bool {
@@ -223,21 +221,6 @@ impl Files {
             file.min_size_before_growth = None;
             file.access = Access::certain(attributes);
         });
-    }
-
-    /// For `O_TRUNC`. The kernel takes the file's lock only later, so another descriptor can still use the old size.
-    pub fn note_emptied(&self, node: u64, handle: Handle, is_alone: bool) {
-        self.change(node, |file| {
-            if is_alone {
-                file.sizes = Sizes::only(0);
-            }
-            file.record_reported_size(0, Instant::now());
-            file.sizes.note_truncating_open(handle);
-        });
-    }
-
-    pub fn note_use(&self, node: u64, handle: Handle) {
-        self.change(node, |file| file.sizes.note_use(handle));
     }
 
     /// `write` is where the kernel believes that the bytes went.
@@ -370,7 +353,7 @@ impl Files {
         });
         let now = self.get(node).unwrap_or_else(|| before.clone());
         let min_size = before.min_size.max(now.min_size).min(now.min_size_before_growth.unwrap_or(u64::MAX));
-        if min_size < size || now.sizes.may_lag() {
+        if min_size < size {
             before
                 .forcing_thread
                 .filter(|&forcing_thread| forcing_thread != thread)

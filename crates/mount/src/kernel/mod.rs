@@ -8,7 +8,6 @@ pub(crate) mod approvals;
 pub(crate) mod baselines;
 pub(crate) mod files;
 pub(crate) mod nodes;
-pub(crate) mod programs;
 mod renamers;
 pub(crate) mod retries;
 pub(crate) mod sizes;

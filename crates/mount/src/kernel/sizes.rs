@@ -16,15 +16,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use catena_client::Handle;
-
 /// Beyond this many, the lowest earlier sizes are merged into one range, with all that lies between them.
 const MAX_EARLIER_RANGES: usize = 4096;
 /// Linux shortens any longer write to this.
 const MAX_CALL_BYTES: u64 = 2 << 30;
-
-/// The kernel zeroes its size once in FUSE's `open`, and once more in the truncate that follows.
-const ZEROINGS_IN_OPEN: u8 = 2;
 
 /// The set of sizes that the kernel may have cached for one FUSE node.
 #[derive(Clone, Default)]
@@ -38,16 +33,6 @@ pub struct Sizes {
     /// When a write last made the kernel's size larger for certain, and that size.
     extended: Option<(Instant, u64)>,
     ambiguous: Option<AmbiguousWrite>,
-    /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an
-    /// `open` returns, which can be after other changes of the size. The count is how many more times the kernel may do
-    /// so.
-    opening: Vec<(Handle, u8)>,
-    /// The last handle that was opened with `O_TRUNC`, and the highest size since then. Requests through older handles
-    /// may carry earlier sizes, but requests through this handle cannot.
-    emptied: Option<(Handle, u64)>,
-    /// A late `O_TRUNC` open may have zeroed the kernel's size after some writes, so the end of any later write is a
-    /// possible size.
-    may_lag: bool,
     /// Sizes that are being sent with `Device::raise_size`, which can take effect even after a later truncate.
     raising: Vec<u64>,
 }
@@ -74,20 +59,6 @@ impl Sizes {
             || self.earlier_sizes.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
-    /// As [`Self::may_have_been`], for a request that came through `handle`.
-    pub fn may_have_been_for(&self, handle: Handle, size: u64) -> bool {
-        self.may_have_been(size)
-            && self
-                .emptied
-                .is_none_or(|(truncating_handle, highest)| truncating_handle != handle || size <= highest)
-    }
-
-    /// Records that the kernel's size may become `size` after the last `O_TRUNC` open.
-    fn note_reachable(&mut self, size: u64) {
-        self.emptied =
-            self.emptied.map(|(truncating_handle, highest)| (truncating_handle, highest.max(size)));
-    }
-
     /// Whether a write that ends at `end` certainly extends the file as the kernel knows it. The kernel makes such a
     /// write synchronous.
     pub fn is_extended_by(&self, end: u64) -> bool {
@@ -96,16 +67,10 @@ impl Sizes {
 
     /// Whether no append, nor any part of one, can start at `offset`.
     pub fn rules_out_append_at(&self, offset: u64) -> bool {
-        offset < self.lowest && !self.may_have_been(offset) && !self.may_lag
-    }
-
-    /// Whether the kernel's size may be lower than the mount's replies imply.
-    pub fn may_lag(&self) -> bool {
-        self.may_lag
+        offset < self.lowest && !self.may_have_been(offset)
     }
 
     pub fn begin_raise(&mut self, size: u64) {
-        self.note_reachable(size);
         self.raising.push(size);
     }
 
@@ -135,7 +100,6 @@ impl Sizes {
 
     /// Call before sending `size` in a reply for which the kernel holds no inode lock, such as `GETATTR`.
     pub fn record_unlocked_reply(&mut self, size: u64, fetched_after: Instant) {
-        self.note_reachable(size);
         let is_overtaken = self.extended.is_some_and(|(time, end)| fetched_after <= time && size < end);
         if size == self.latest || is_overtaken {
             return;
@@ -148,7 +112,6 @@ impl Sizes {
             self.ambiguous = None;
         }
         (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
-        self.allow_for_zeroing();
     }
 
     /// For an answer whose size the kernel adopts only if its own size is larger.
@@ -161,33 +124,12 @@ impl Sizes {
 
     /// For a reply whose size the kernel applies while it holds the inode lock.
     pub fn replace(&mut self, size: u64) {
-        self.note_reachable(size);
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
         (self.extended, self.ambiguous) = (None, None);
-        self.allow_for_zeroing();
-    }
-
-    /// Call after each change of the latest size, which a truncating `open` may yet undo.
-    fn allow_for_zeroing(&mut self) {
-        if !self.opening.is_empty() && self.latest != 0 {
-            self.may_lag = true;
-            self.keep_possible(0);
-        }
-    }
-
-    pub fn note_truncating_open(&mut self, handle: Handle) {
-        self.opening.push((handle, ZEROINGS_IN_OPEN));
-        self.emptied = Some((handle, self.raising.iter().copied().max().unwrap_or(0)));
-    }
-
-    /// A request through `handle` shows that its `open` has returned.
-    pub fn note_use(&mut self, handle: Handle) {
-        self.opening.retain(|&(opening, _)| opening != handle);
     }
 
     /// Call before a write is answered. The kernel's size is at least `min_size` without it.
     pub fn note_write(&mut self, write: Range<u64>, min_size: u64, ambiguous: Option<AmbiguousWrite>) {
-        self.note_reachable(write.end);
         let is_extension = self.is_extended_by(write.end);
         if !write.is_empty() && (is_extension || write.start != self.latest) {
             self.rule_out(write.start);
@@ -198,10 +140,8 @@ impl Sizes {
             // The first part of the same call may be still to come.
             self.keep_possible(self.latest);
         }
-        self.may_lag &= !is_extension;
         self.latest = self.latest.max(write.end);
-        self.allow_for_zeroing();
-        if (min_size < write.end || self.may_lag) && write.end < self.latest {
+        if min_size < write.end && write.end < self.latest {
             // The kernel may have ignored the latest size.
             self.keep_possible(write.end);
         }
@@ -213,16 +153,12 @@ impl Sizes {
 
     /// Call before a write is refused.
     pub fn note_refusal(&mut self, write: AmbiguousWrite, end: u64) {
-        self.note_reachable(end);
         if !self.may_have_been(write.offset) && end > write.raised_to {
             // If an earlier part of the call succeeds, the kernel counts this part in its size too.
             self.keep_possible(end);
             self.highest = self.highest.max(end);
         }
-        if let Some((_, zeroings)) = self.opening.iter_mut().find(|it| write.offset == 0 && it.1 > 0) {
-            // A repeated append may come at zero again.
-            *zeroings -= 1;
-        } else if write.offset < write.raised_to {
+        if write.offset < write.raised_to {
             self.rule_out(write.offset);
         }
         self.ambiguous = Some(write);
@@ -231,7 +167,6 @@ impl Sizes {
     /// Forgets the sizes that are no longer possible. Call only when no request can be in flight, and the kernel's size
     /// is at least `min_size`.
     pub fn prune(&mut self, min_size: u64) {
-        let min_size = if self.may_lag { 0 } else { min_size };
         let passed = self.first_ending_after(min_size);
         Arc::make_mut(&mut self.earlier_sizes).drain(..passed);
         self.lowest = min_size;
@@ -297,35 +232,6 @@ mod tests {
         sizes.note_write(0..10, 0, None);
         sizes.record_unlocked_reply(0, fetched_after);
         assert_eq!([0, 10].map(|size| sizes.may_have_been(size)), [false, true]);
-    }
-
-    #[test]
-    fn a_truncating_open_that_returns_late_can_make_the_kernel_forget_writes() {
-        let mut sizes = Sizes::only(0);
-        sizes.note_truncating_open(Handle(1));
-        sizes.note_write(0..10, 0, None);
-        assert!(sizes.may_have_been(0));
-        sizes.note_use(Handle(1));
-        sizes.note_write(0..4, 10, None);
-        assert_eq!([0, 4, 10].map(|size| sizes.may_have_been(size)), [false, true, true]);
-    }
-
-    #[test]
-    fn a_truncating_open_that_returns_late_can_undo_a_truncate() {
-        let mut sizes = Sizes::only(0);
-        sizes.note_truncating_open(Handle(1));
-        sizes.replace(2);
-        assert!(sizes.may_have_been(0) && !sizes.rules_out_append_at(0));
-    }
-
-    #[test]
-    fn a_size_from_before_a_truncating_open_is_possible_only_for_other_handles() {
-        let mut sizes = Sizes::only(5000);
-        sizes.record_unlocked_reply(0, Instant::now());
-        sizes.note_truncating_open(Handle(2));
-        assert_eq!([1, 2].map(|handle| sizes.may_have_been_for(Handle(handle), 5000)), [true, false]);
-        sizes.record_unlocked_reply(5000, Instant::now());
-        assert!(sizes.may_have_been_for(Handle(2), 5000));
     }
 
     #[test]
