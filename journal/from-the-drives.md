@@ -87,3 +87,28 @@ The unet3d row says little: at this load the local disk does not reach 95% eithe
 `testing/measure/real-programs` now lowers DLIO's load until the local disk gives 95%, and `--dlio-load` repeats a load. On a 32-core machine that others were using (load average 40 to 140) it chose 0.6 for unet3d
 at `--scale 0.5`. In turn, the local disk then gave 93.7, 91.8 and 96.1%, `c411024` gave 95.2, 90.9 and 91.9%, and the new code 83.7, 90.7 and 93.7%. That build also had
 [a prototype](path-requests.md#a-second-attempt-serve-the-caller-on-its-own-core) that was later removed. The machine was too noisy to show the aim of 90%: one run missed it, and the local disk was below 95% in two.
+
+### DLIO on a quiet machine
+
+The aim is 90% accelerator use at a load where the local disk gives 95% or more. `fc93103` met it in all three runs of both workloads, **but so did `c411024`**.
+On unet3d the new code was behind `c411024` in every run, by 0.5 to 4 percentage points. On resnet50 it was level with the local disk.
+
+The machine was an otherwise idle 32-core AMD EPYC VM with Linux 6.18. The two versions took turns, and each run had a new default lab. Each figure is the mean of three epochs.
+
+| Accelerator use, % | Local disk | `c411024` | `fc93103` |
+|---|---|---|---|
+| unet3d at load 0.4 | 96.4, 95.2, 95.4 | 94.9, 95.8, 95.3 | 91.0, 94.7, 94.8 |
+| Its first epoch alone | 95.8, 92.1, 92.8 | 91.0, 95.5, 92.0 | 82.3, 90.5, 92.1 |
+| resnet50 at load 1 | 97.1, 96.9, 97.3 | 97.1, 94.8, 95.5 | 97.2, 97.6, 97.1 |
+| Its first epoch alone | 95.9, 95.0, 95.5 | 95.2, 89.3, 90.8 | 95.3, 96.3, 95.3 |
+
+Most of the loss on unet3d is in the first epoch, which fell below 90% once. We have not profiled it.
+
+The test is a weak one. The load for unet3d had to fall to 0.4: the local disk gave 90.2, 87.3, 94.5, 91.9, 94.2 and 96.6% at loads 1, 0.85, 0.7, 0.6, 0.5 and 0.4.
+An epoch of unet3d has only four steps at this scale, so one slow step moves the figure. Each data set is under 2 GB and had just been written, and nothing forced reads to the drives.
+
+To save time we called the script's `Workload` class directly, generated each data set once on the local disk, and copied it in through the first mount. DLIO read it through the second.
+These commands run the same workloads, but generate the data on the mount:
+
+    testing/measure/real-programs LAB/mnt/0 LAB/mnt/1 --scale 0.5 --only unet3d --dlio-load 0.4
+    testing/measure/real-programs LAB/mnt/0 LAB/mnt/1 --scale 0.5 --only resnet50 --dlio-load 1
