@@ -23,15 +23,15 @@
 //!    may still run. So no commit can bypass a replica that is answering.
 //! 5. **One version at a time.** A replica handles a message only at the sender's chain version.
 //!
-//! `head` orders writes, `relay` carries them down the chain, `read` answers reads, and `join` and
+//! `head` orders writes, `propagate` carries them down the chain, `read` answers reads, and `join` and
 //! `source` are the two ends of a resync.
 
 mod event;
 mod head;
 mod join;
 mod message;
+mod propagate;
 mod read;
-mod relay;
 mod replica;
 mod source;
 

@@ -11,8 +11,8 @@ use catena_types::{
 
 use crate::head::QueuedWrite;
 use crate::join::Join;
+use crate::propagate::Pending;
 use crate::read::Queries;
-use crate::relay::Pending;
 use crate::source::Fetch;
 use crate::{Action, Envelope, Event, Index, Message, Ticket};
 

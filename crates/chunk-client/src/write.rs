@@ -22,9 +22,9 @@ use crate::{Deadline, Error, Shared, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
-/// The least time between two relays through another member. Most heads that seem down really are, and a relay then
-/// only wastes bandwidth.
-const RELAY_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two attempts through another member. Most heads that seem down really are, and such an
+/// attempt then only wastes bandwidth.
+const OTHER_ENTRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
 const REFRESH_TABLE_AFTER: Duration = Duration::from_millis(150);
 /// The manager takes a member whose file system is full out of its chains well within this time, even if it must
@@ -52,7 +52,7 @@ pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Res
         in_doubt: false,
         head_was_unavailable: false,
         head_was_busy: false,
-        next_relay: Instant::now(),
+        next_other_entry: Instant::now(),
         corrupt_refusals: 0,
         first_found_full: None,
     };
@@ -87,7 +87,7 @@ struct Writing<'a> {
     in_doubt: bool,
     head_was_unavailable: bool,
     head_was_busy: bool,
-    next_relay: Instant,
+    next_other_entry: Instant,
     corrupt_refusals: u32,
     first_found_full: Option<Instant>,
 }
@@ -102,11 +102,11 @@ impl Writing<'_> {
             self.send_through_meta(chain, head)
         } else {
             let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
-            let relay = self.relay(chain, head);
-            if relay.is_none() && self.head_was_unavailable && large && !self.head_serves(chain, head)? {
+            let entry = self.other_entry(chain, head);
+            if entry.is_none() && self.head_was_unavailable && large && !self.head_serves(chain, head)? {
                 return Ok(None);
             }
-            self.send(chain, head, relay.unwrap_or(head))?
+            self.send(chain, head, entry.unwrap_or(head))?
         };
         match call_outcome {
             CallOutcome::Answered(Response::Written { version }) => return Ok(Some(version)),
@@ -127,13 +127,13 @@ impl Writing<'_> {
 
     /// The manager removes a head that is dead, but not one that only this client cannot reach. Another member
     /// then passes the write on.
-    fn relay(&mut self, chain: &Chain, head: Member) -> Option<Member> {
+    fn other_entry(&mut self, chain: &Chain, head: Member) -> Option<Member> {
         let now = Instant::now();
         let state = |member: &Member| self.shared.liveness.state(member.address, now);
-        if now < self.next_relay || state(&head) != LivenessState::Down {
+        if now < self.next_other_entry || state(&head) != LivenessState::Down {
             return None;
         }
-        self.next_relay = now + RELAY_INTERVAL;
+        self.next_other_entry = now + OTHER_ENTRY_INTERVAL;
         chain.members.iter().copied().find(|member| state(member) == LivenessState::Answering)
     }
 

@@ -204,7 +204,7 @@ impl Engine {
 
     fn write_batches(&self, mut changes: Vec<(Key, Change)>) -> Result<()> {
         let mut batch_data = self.pending_inline.lock().take();
-        if matches!(batch_data, BatchData::Synced) {
+        if matches!(batch_data, BatchData::InDataFiles) {
             self.data.sync()?;
         }
         while !changes.is_empty() {

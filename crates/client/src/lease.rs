@@ -109,7 +109,7 @@ impl Core {
         if state.owner.is_some() {
             return self.give_up_ownership(inode, state, then);
         }
-        self.publish(inode, state, 0..u64::MAX)?;
+        self.publish_ranges(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         if state.shared.in_doubt {
             // Meta must fence the file, so this release must reach it before any ordinary release.
@@ -234,7 +234,7 @@ impl LeaseHolder for Core {
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => {
-                _ = core.publish(&inode, &mut inode.state.lock(), first..end)
+                _ = core.publish_ranges(&inode, &mut inode.state.lock(), first..end)
             }
             Notice::QuerySize { serial, .. } => {
                 let state = inode.state.lock();

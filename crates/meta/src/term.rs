@@ -186,6 +186,8 @@ impl Term {
         }
     }
 
+    /// Runs `action` under the lock. Then sends the replies and starts the jobs that the volume has released, and wakes
+    /// [`Self::commit_for_ever`] if there are changes to save.
     fn with_state<T>(self: &Arc<Self>, action: impl FnOnce(&mut State) -> T) -> T {
         let (mut replies, mut jobs) = (Vec::new(), Vec::new());
         let mut state = self.state.lock();
@@ -220,6 +222,8 @@ impl Term {
         });
     }
 
+    /// Saves the volume's changes in the store, a group at a time. A reply is held until the changes that it depends on
+    /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it.
     fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<(), Deposed> {
         while let Some(batches) = self.next_group() {
             let _timer = commits.time();

@@ -41,6 +41,7 @@ impl LaneHandler for Server {
                 _ => self.read(lane, &read),
             },
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
+            // `read` has already freed the lent pages, when it saw these bytes arrive.
             Request::Ack => Ok(()),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_peer_data(lane),
@@ -207,12 +208,12 @@ impl Server {
         lane.check_credentials()?;
         let Ok(payload) = received else { return self.refuse(lane, Refusal::Corrupt) };
         if let Some(head) = other_head {
-            return relay(lane, &handle, head, route, write, payload);
+            return pass_to_head(lane, &handle, head, route, write, payload);
         }
         handle.target.meter.count_ordered(write.chunk.inode, length.into());
         let (answers, mut in_flight) = handle.submit_write(route.version, write, patch, payload, origin);
-        // A late answer may mean that the forwarded write was lost. It cannot be resent while this thread holds the
-        // send.
+        // A late answer may mean that the forwarded write was lost. The replica does not send it again while its
+        // `InFlight` exists, so this thread gives that up.
         let mut end_in_flight =
             || in_flight.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));
         let outcome =
@@ -338,7 +339,7 @@ fn answer_operator(lane: &mut Lane, outcome: Result<Option<BayInfo>, String>) ->
 }
 
 /// Passes a write on to the head, for a client that can reach this member but not the head.
-fn relay(
+fn pass_to_head(
     lane: &mut Lane,
     handle: &ReplicaHandle,
     head: Member,

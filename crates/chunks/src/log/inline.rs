@@ -22,8 +22,8 @@ pub struct Piece {
 /// How a batch makes the preceding writes to the data files durable.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BatchData {
-    /// The data files were synced just before the batch.
-    Synced,
+    /// The writes are only in the data files, which are synced just before the batch is written.
+    InDataFiles,
     /// The batch contains copies of the writes.
     Inline(Vec<Piece>),
 }
@@ -56,9 +56,9 @@ impl PendingInline {
         }
     }
 
-    /// What the next batch must say. If that is [`BatchData::Synced`], the caller must sync the data files first.
+    /// What the next batch must say. If that is [`BatchData::InDataFiles`], the caller must sync the data files first.
     pub fn take(&mut self) -> BatchData {
         let (bytes, pieces) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.pieces));
-        if bytes <= self.limit_bytes { BatchData::Inline(pieces) } else { BatchData::Synced }
+        if bytes <= self.limit_bytes { BatchData::Inline(pieces) } else { BatchData::InDataFiles }
     }
 }

@@ -170,7 +170,7 @@ impl Log {
         while let Some((_, body)) = batch_at(end)? {
             let (batch_data, mut rest) = postcard::take_from_bytes(&body)?;
             match batch_data {
-                BatchData::Synced => pieces.clear(),
+                BatchData::InDataFiles => pieces.clear(),
                 BatchData::Inline(more) => pieces.extend(more),
             }
             while !rest.is_empty() {

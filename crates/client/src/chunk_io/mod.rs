@@ -8,7 +8,7 @@ mod relay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Deadline, Outcome, Piece as Request};
+use catena_chunk_client::{ChunkClient, Deadline, Outcome};
 use catena_types::{ChunkId, Epoch, InodeId, Operation, Patch, Payload, Place};
 use tokio::sync::Semaphore;
 
@@ -87,9 +87,12 @@ impl ChunkIo {
         let (mut requests, mut stored_end) = (Vec::new(), 0);
         for (piece, place, part) in parts {
             match place {
-                Some(place) => {
-                    requests.push(Request::new(place.chain, place.chunk(id, piece.index), piece.offset, part))
-                }
+                Some(place) => requests.push(catena_chunk_client::Piece::new(
+                    place.chain,
+                    place.chunk(id, piece.index),
+                    piece.offset,
+                    part,
+                )),
                 None => part.fill(0),
             }
         }
@@ -107,7 +110,8 @@ impl ChunkIo {
     /// As [`Self::fetch`], but this host's concurrent readers of the piece share one fetch. For shared files only: the
     /// caches are enough for a file that nobody is writing.
     pub fn fetch_coalesced(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
-        let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
+        let mut request =
+            catena_chunk_client::Piece::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
         let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
         complete(&mut request, outcome).map(drop)
     }
@@ -129,7 +133,7 @@ impl ChunkIo {
 }
 
 /// Zero-fills the buffer past the end of the chunk, and returns how many bytes the chunk supplied.
-fn complete(request: &mut Request<'_>, outcome: Outcome) -> Result<usize> {
+fn complete(request: &mut catena_chunk_client::Piece<'_>, outcome: Outcome) -> Result<usize> {
     let Outcome::Filled { bytes, .. } = outcome else {
         return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));
     };

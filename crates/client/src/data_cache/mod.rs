@@ -93,7 +93,7 @@ impl FileData {
         self.lease = None;
     }
 
-    fn lease(&mut self, cache: &Arc<DataCache>, lease_generation: u64) -> LeaseId {
+    fn lease_id(&mut self, cache: &Arc<DataCache>, lease_generation: u64) -> LeaseId {
         self.lease.take_if(|lease| lease.lease_generation != lease_generation);
         let begin = || Leased {
             cache: cache.clone(),

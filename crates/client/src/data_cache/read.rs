@@ -26,7 +26,7 @@ impl DataCache {
         wanted: &CachedRead,
     ) -> Result<Option<Vec<Bytes>>> {
         let State { data, layout, lease_generation, attributes, .. } = &mut **state;
-        let (lease, range) = (data.lease(self, *lease_generation), &wanted.range);
+        let (lease, range) = (data.lease_id(self, *lease_generation), &wanted.range);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
         let (Plan { sources, prefetches }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
         if sources.is_empty() && prefetches.is_empty() {

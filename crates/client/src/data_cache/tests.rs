@@ -57,7 +57,7 @@ impl Host {
     /// Also checks that the extents hold exactly the read, and that the limits are kept.
     fn read(&mut self, file: &mut File, handle: u64, range: Range<u64>) {
         self.now = self.now + Duration::from_nanos(20_000 + range.end - range.start);
-        let (lease, handle) = (file.data.lease(&self.cache, file.lease_generation), Handle(handle));
+        let (lease, handle) = (file.data.lease_id(&self.cache, file.lease_generation), Handle(handle));
         let wanted = CachedRead { handle, range: range.clone(), read_kind: self.read_kind, is_copied: false };
         let read = Read::new(&wanted, file.size, self.now, self.has_spare_cores);
         let (plan, retention) = self.cache.plan(&mut file.data.pattern, lease, &wanted, &read);

@@ -352,6 +352,7 @@ impl Core {
         {
             return Ok(None);
         }
+        // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
         write.write_options.accepted.inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {

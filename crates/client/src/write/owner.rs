@@ -183,19 +183,20 @@ impl Core {
         inode.wait_while(state, State::is_mode_ending)?;
         let lease_generation = state.lease_generation;
         if state.owner.as_ref().is_some_and(|owner| owner.has_changes() || owner.is_committing) {
-            self.with_drained(inode, state, |state| self.commit_and_keep(inode, state))?;
+            self.with_drained(inode, state, |state| self.publish_keeping_lease(inode, state))?;
             // A thread that began to give up the file meanwhile may have taken the writes into its own commit.
             inode.wait_while(state, |state| {
                 state.committing_epoch.is_some()
                     || (state.lease_generation == lease_generation && state.is_mode_ending())
             })?;
         }
-        self.publish(inode, state, 0..u64::MAX)?;
+        self.publish_ranges(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         self.await_appends(inode, state)
     }
 
-    fn commit_and_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
+    /// Publishes the owner's size and new chunks at meta. The client stays the owner.
+    fn publish_keeping_lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
         let attributes = state.attributes;
         let Some(owner) = state.owner.as_mut().filter(|owner| owner.has_changes() && !owner.has_failed)
         else {

@@ -193,7 +193,7 @@ impl Core {
 
     /// Returns the leases on these chunks. Every write that this client has made to them is then durable, or has been
     /// recorded as dropped in the inode's errors.
-    pub fn publish(
+    pub fn publish_ranges(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,

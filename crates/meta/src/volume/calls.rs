@@ -75,6 +75,7 @@ impl Volume {
         }
     }
 
+    /// Queues the reply. It leaves only when the changes that it depends on, its `gate`, are saved in the store.
     fn answer(&mut self, waiter: &Waiter, response: Response) {
         let gate = self.gate(waiter, &response);
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };

@@ -158,8 +158,8 @@ impl Volume {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Revoked);
         }
-        // An owner that goes on without its proposed chunk has given the file up, and only its release is
-        // late.
+        // A proposal says that chunk 0 is durable, and this commit leaves that chunk out. The owner must have dropped its
+        // writes and abandoned the file, with a release that is still on its way. The commit would lose the chunk.
         if self.tree.proposals.contains_key(&inode)
             && then != AfterCommit::Abandon
             && commit.bound.place(0).is_none()

@@ -165,7 +165,8 @@ impl Adapter {
         let (mut expected_size, caller_waits) = self.files.check_write(node, &range);
         if write.has_o_append() {
             expected_size = Some(offset);
-            // It must have `RWF_NOAPPEND`. Unless its caller confirms that, it fails as on a kernel without the flag.
+            // The descriptor appends, but the kernel's size was never this offset, so the call used `RWF_NOAPPEND`. If
+            // the caller's request cannot be found to confirm that, the write fails as on a kernel without the flag.
             if self.files.rules_out_append_at(node, offset) {
                 (write.write_kind(caller_waits) == WriteKind::Offset)
                     .then_some(())

@@ -68,6 +68,7 @@ impl Pending {
         self.commit_passed = true;
     }
 
+    /// Whether this version is left over from before a restart or an eviction. See [`Self::body`].
     pub fn is_orphan(&self) -> bool {
         self.body.is_none()
     }
@@ -280,7 +281,8 @@ impl Replica {
             return;
         }
         if pending.is_orphan() {
-            // A live joiner is shown no listing until orphans have settled, so its pass will find this.
+            // An orphan has no bytes to send on. A joiner gets this replica's list of chunks only after all orphans are
+            // resolved, so it will copy this version then.
             if is_member {
                 self.commit(step, chunk);
             }
