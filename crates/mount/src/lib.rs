@@ -17,6 +17,7 @@ pub mod fuzzing;
 mod kernel;
 mod memory;
 mod metrics;
+mod root;
 mod spin;
 mod workers;
 
@@ -35,6 +36,7 @@ use crate::calls::Calls;
 use crate::fuse::MountPoint;
 pub use crate::fuse::{check_device, wanted_pages};
 use crate::memory::Memory;
+use crate::root::Root;
 use crate::workers::Workers;
 
 /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM.
@@ -43,6 +45,9 @@ use crate::workers::Workers;
 pub struct Config {
     /// The directory to mount on
     pub mount_point: PathBuf,
+    /// Mount only this directory of the file system
+    #[arg(long, value_name = "PATH", default_value = "/", value_parser = root::parse_path)]
+    pub subdir: PathBuf,
     /// Refuse every change
     #[arg(long)]
     pub read_only: bool,
@@ -81,6 +86,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
     let client = Client::connect(catena_client::Config { is_mount: true, ..config.client })
         .context("cannot reach the cluster")?;
+    let root = Root::find(&client, &config.subdir, &catena_recovery::RecoveryTable::default())?;
     let calls = Arc::new(Calls::default());
     let identity = Identity { role: "mount", credentials: client.credentials(), etcd_certificate: None };
     let measured = (calls.clone(), client.clone());
@@ -94,6 +100,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let device = Arc::new(device);
     let copy_bytes = (config.mapping_copies_mib as usize) << 20;
     let adapter = Adapter::new(client.clone(), device.clone(), mounted.read_ahead_setting(), copy_bytes);
+    adapter.set_root(root.inode);
     let workers = Workers::start(device, adapter, Memory::new(call_bytes, zero_copy_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();

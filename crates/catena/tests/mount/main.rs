@@ -12,6 +12,7 @@ mod permissions;
 mod removals;
 mod renames;
 mod stale_size;
+mod subdirectories;
 mod whole_calls;
 
 use std::fs::{File, OpenOptions};

@@ -89,6 +89,11 @@ impl Adapter {
         }
     }
 
+    /// Makes `directory` the mount's root. Call it before the first request.
+    pub fn set_root(&self, directory: InodeId) {
+        self.nodes.set_root(directory);
+    }
+
     /// Returns `None` for the requests that take no reply, or have had theirs.
     pub fn answer(
         &self,

@@ -27,6 +27,8 @@ use parking_lot::Mutex;
 
 use super::renamers::Renamers;
 
+/// The kernel's ID for the mount's root, whichever directory that is. No lookup returns it.
+const ROOT_NODE: u64 = 1;
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
@@ -118,8 +120,13 @@ impl Table {
 }
 
 impl Nodes {
+    pub fn set_root(&self, directory: InodeId) {
+        self.0.lock().aliases.insert(ROOT_NODE, directory);
+    }
+
     pub fn inode(&self, node: u64) -> InodeId {
-        let alias = (node & ALIAS_BIT != 0).then(|| self.0.lock().aliases.get(&node).copied());
+        let is_alias = node & ALIAS_BIT != 0 || node == ROOT_NODE;
+        let alias = is_alias.then(|| self.0.lock().aliases.get(&node).copied());
         alias.flatten().unwrap_or(InodeId(node))
     }
 
