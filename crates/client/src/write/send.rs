@@ -139,10 +139,14 @@ impl Core {
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
     }
 
+    /// Whether a write to `range` could hold its memory for as long as a chain is down. A chain counts as stalled only
+    /// a second after its first send. So once any chain has stalled, all that look unhealthy count: their writes would
+    /// otherwise use up the overdraft, which is meant for the healthy ones.
     pub(super) fn touches_stalled_chain(&self, state: &State, range: &Range<u64>) -> bool {
         let (overwrites, now) = (self.writes.overwrites.lock(), Moment::now());
+        let may_stall = |chain| overwrites.stuck(now) > 0 && !self.io.chunks.looks_healthy(chain);
         let mut places = indexes(range).filter_map(|index| state.layout.place(index));
-        places.any(|place| overwrites.is_stalled(place.chain, now))
+        places.any(|place| overwrites.is_stalled(place.chain, now) || may_stall(place.chain))
     }
 
     fn queue(self: &Arc<Self>, send: Send) {
