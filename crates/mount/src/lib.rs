@@ -99,7 +99,8 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
         mount_point.mount(config.read_only || client.scope().is_read_only(), request_bytes)?;
     let device = Arc::new(device);
     let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-    let adapter = Adapter::new(client.clone(), device.clone(), mounted.read_ahead_setting(), copy_bytes);
+    let (read_ahead, table) = (mounted.read_ahead_setting(), catena_recovery::RecoveryTable::default());
+    let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
     adapter.set_root(root.inode);
     let workers = Workers::start(device, adapter, Memory::new(call_bytes, zero_copy_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());

@@ -33,6 +33,11 @@ impl Client {
         self.core.inodes.get(inode).inspect(|inode| inode.state.lock().has_pages = true);
     }
 
+    /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
+    pub fn drop_pages(&self, inode: InodeId) {
+        self.core.inodes.invalidator.drop_pages(inode);
+    }
+
     /// Whether every page of the file is sure to be current: they were all read under a cached mode that still holds.
     pub fn has_current_pages(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| {

@@ -9,6 +9,8 @@ mod data;
 mod locks;
 mod names;
 mod privileges;
+#[allow(dead_code, reason = "the handover has no caller yet")]
+mod recovery;
 mod truncate;
 
 use std::sync::Arc;
@@ -16,18 +18,20 @@ use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use catena_client::{Client, Handle, InodeId, ZeroCopyBuffer};
+use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
 use self::privileges::Unprivileged;
 use crate::calls::Call;
-use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
+use crate::fuse::abi::{BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
 use crate::kernel::nodes::Nodes;
+use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::memory::{Memory, ReadData};
@@ -47,6 +51,7 @@ pub struct Adapter {
     retries: Retries,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
+    records: Records,
 }
 
 /// The body of a successful reply.
@@ -65,28 +70,35 @@ impl Answer {
 }
 
 impl Adapter {
+    /// Continues from what earlier processes left in `table`. Requests must be served soon after, because the pages
+    /// that those processes filled are stale until they have been dropped.
     pub fn new(
         client: Client,
         device: Arc<Device>,
         read_ahead: Option<ReadAheadSetting>,
         mapping_copy_bytes: usize,
-    ) -> Self {
-        let nodes = Arc::new(Nodes::default());
-        let files = Arc::new(Files::new(device.clone(), nodes.clone()));
-        let baselines = Arc::new(Baselines::new(mapping_copy_bytes, move |node| device.drop_pages(node)));
-        let notified = files.clone();
+        table: &RecoveryTable,
+    ) -> anyhow::Result<Self> {
+        let records = Records::open(table)?;
+        let nodes = Arc::new(Nodes::restore(&records)?);
+        let files = Arc::new(Files::restore(device.clone(), nodes.clone(), &records)?);
+        let (notified, evicting) = (files.clone(), device.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
-        Self {
+        let baselines =
+            Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_pages(node))?;
+        let adapter = Self {
             client,
             nodes,
             files,
-            baselines,
-            windows: ReadAheadWindows::new(read_ahead),
-            approvals: Approvals::default(),
-            retries: Retries::default(),
+            baselines: Arc::new(baselines),
+            windows: ReadAheadWindows::restore(read_ahead, &records)?,
+            approvals: Approvals::restore(&records)?,
+            retries: Retries::restore(&records)?,
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
-        }
+            records,
+        };
+        adapter.take_over(device).map(|()| adapter)
     }
 
     /// Makes `directory` the mount's root. Call it before the first request.
@@ -108,7 +120,7 @@ impl Adapter {
         if let Some(file) = forces_update_of(node, &request)? {
             let thread = request.header.pid;
             let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
-            return self.files.force_update(file, thread, serve).map(|()| None);
+            return self.files.resize(file, || self.files.force_update(file, thread, serve)).map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
@@ -117,11 +129,23 @@ impl Adapter {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
                 let transfer = arguments.take()?;
                 let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
-                let unsent = self.files.keep_aliases_fresh(InodeId(header.node), node, &transfer, write)?;
-                return Ok(unsent.map(|written| Answer::Small(encode(written))));
+                let serve = || {
+                    let unsent =
+                        self.files.keep_aliases_fresh(InodeId(header.node), node, &transfer, write)?;
+                    unsent.into_iter().for_each(reply);
+                    Ok(None)
+                };
+                return self.files.resize(node, serve);
             }
             opcode::COPY_FILE_RANGE => {
-                Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
+                let copy: CopyFileRangeIn = arguments.take()?;
+                let serve =
+                    || self.copy(header, copy, call, memory).map(|copied| reply_early(copied.as_bytes()));
+                return self.files.resize(copy.target_node, serve).map(|()| None);
+            }
+            opcode::FALLOCATE => {
+                let serve = || self.fallocate(node, header, arguments.take()?).map(|()| reply_early(&[]));
+                return self.files.resize(node, serve).map(|()| None);
             }
             opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
@@ -182,7 +206,6 @@ impl Adapter {
                 .create(header, node, arguments.take()?, arguments.name()?)
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
-            opcode::FALLOCATE => self.fallocate(node, header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {

@@ -152,6 +152,12 @@ impl Device {
         unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) };
     }
 
+    /// Whether the kernel has the node in its inode cache. Storing no bytes changes nothing.
+    pub fn has_node(&self, node: u64) -> bool {
+        let nothing = StoreOut { node, offset: 0, size: 0, _pad: 0 };
+        self.send(0, abi::NOTIFY_STORE, nothing.as_bytes()) != Err(Errno::NOENT)
+    }
+
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
         self.send_parts(unique, error, &[body])
     }

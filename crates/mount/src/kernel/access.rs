@@ -1,8 +1,9 @@
 //! Who may use a file, as the kernel believes. It checks permissions by its own copy of the owner and the mode.
 
 use catena_client::Attributes;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     uid: u32,
     gid: u32,
@@ -12,7 +13,7 @@ pub struct Access {
     uncertainty: Uncertainty,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Uncertainty {
     #[default]
     Nobody,
@@ -29,13 +30,17 @@ impl Access {
 
     /// Takes the attributes from a reply that the kernel may ignore.
     pub fn record_unlocked_reply(&mut self, attributes: &Attributes) {
-        let new = Self::certain(attributes);
+        *self = self.or(Self::certain(attributes));
+    }
+
+    /// For a kernel that may have either `self` or `new`.
+    pub fn or(self, new: Self) -> Self {
         let uncertainty = match self.permissions ^ new.permissions {
             changed if changed & 0o700 != 0 || self.uid != new.uid => Uncertainty::Everybody,
             changed if changed != 0 || self.gid != new.gid => Uncertainty::AllButTheOwner,
             _ => Uncertainty::Nobody,
         };
-        *self = Self { uncertainty: uncertainty.max(self.uncertainty), ..new };
+        Self { uncertainty: uncertainty.max(self.uncertainty).max(new.uncertainty), ..new }
     }
 
     pub fn is_certain(&self) -> bool {

@@ -14,19 +14,20 @@ use std::collections::HashMap;
 use catena_client::{Attributes, Ownership, Requester};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
+use serde::{Deserialize, Serialize};
 
 use super::nodes::Dentry;
+use super::records::{Records, Saved, WATCH};
 use crate::adapter::ToErrno;
 
 /// A watch stays if the kernel itself refuses the repeated call. Dropping one can only cause a refusal.
 const MAX_WATCHES: usize = 4096;
 
 /// The names that are being watched, each with what the kernel's lookups of it have found.
-#[derive(Default)]
 pub struct Approvals(Mutex<HashMap<Dentry, LookupHistory>>);
 
 /// What the lookups of a watched name have returned since the watch began.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum LookupHistory {
     NoLookupYet,
     Always(Ownership),
@@ -34,6 +35,16 @@ enum LookupHistory {
 }
 
 impl Approvals {
+    /// Continues with the watches of a planned handover. Their records are removed, as the next lookup outdates them.
+    pub fn restore(records: &Records) -> anyhow::Result<Self> {
+        let watches = records.inherit(WATCH).map(|found| found.map(|(watch, _)| watch));
+        Ok(Self(Mutex::new(watches.collect::<anyhow::Result<_>>()?)))
+    }
+
+    pub fn hand_over(&self, records: &Records) -> anyhow::Result<Vec<Saved>> {
+        self.0.lock().iter().map(|watch| records.add(WATCH, &watch)).collect()
+    }
+
     /// Call before any lookup is answered, even with an error.
     pub fn note_lookup(&self, dentry: &Dentry, found: Option<&Attributes>) {
         let mut watches = self.0.lock();

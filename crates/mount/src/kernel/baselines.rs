@@ -9,22 +9,31 @@
 //!
 //! - Every page has a hash. That is enough if nobody else has changed the page, or if the page was all zeros.
 //! - The most recent pages also have a copy, which a merge needs.
+//!
+//! Hashes are [saved](super::records) as they change, so they survive a crash. Copies survive only a planned handover.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::num::NonZeroU64;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use catena_client::InodeId;
 use parking_lot::Mutex;
 use rustix::param::page_size;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::records::{PAGE_COPIES, PAGE_HASHES, Records, Saved};
 
 const BLOCK_PAGES: usize = 32;
 /// About 150 MiB of hashes, for 64 GiB of pages. Beyond this the kernel is made to drop the pages.
 const MAX_BLOCKS: usize = 1 << 19;
 /// Before Linux 6.16 a page can be dropped while its write-back is still on its way to the mount.
 const MAX_WRITE_BACK_DELAY: Duration = Duration::from_secs(5);
+/// How long a handover waits for pages to be dropped. After that it takes all copies along, which is slower.
+const MAX_HANDOVER_WAIT: Duration = Duration::from_secs(10);
+/// Pages are handed over in pieces, because a page of 64 KiB would not fit in a record.
+const COPY_RECORD_BYTES: usize = 60 << 10;
 
 const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
                        copy that it needs to merge them; raise --mapping-copies-mib";
@@ -37,6 +46,7 @@ pub struct Baselines {
     zeros: Copied,
     /// Has the kernel drop a node's pages, and returns once it has.
     drop_pages: Box<dyn Fn(u64) + Send + Sync>,
+    records: Records,
 }
 
 #[derive(Default)]
@@ -44,8 +54,10 @@ struct Table {
     files: HashMap<InodeId, File>,
     copies: usize,
     blocks: usize,
-    /// Counts the times that the hashes reached their limit.
+    /// Counts the times that the kernel was told to drop all pages.
     evictions: u64,
+    /// The kernel has dropped the pages of every block whose count is below this.
+    dropped_below: u64,
     is_evicting: bool,
 }
 
@@ -62,7 +74,11 @@ struct Block {
     /// The value of [`Table::evictions`] when a page was last recorded.
     evictions: u64,
     hashes: [Option<Hash>; BLOCK_PAGES],
+    saved: Saved,
 }
+
+/// The value of a block's record: its file, its key and its hashes, of which a missing one is zero.
+type SavedBlock = (InodeId, (u64, u64), [[u8; 8]; BLOCK_PAGES]);
 
 type Hash = NonZeroU64;
 
@@ -99,13 +115,46 @@ fn positions(node: u64, offset: u64) -> impl Iterator<Item = ((u64, u64), usize)
 }
 
 impl Baselines {
-    pub fn new(copy_bytes: usize, drop_pages: impl Fn(u64) + Send + Sync + 'static) -> Self {
-        Self {
-            table: Mutex::default(),
+    /// Continues with the baselines that earlier processes saved.
+    pub fn restore(
+        copy_bytes: usize,
+        records: &Records,
+        drop_pages: impl Fn(u64) + Send + Sync + 'static,
+    ) -> anyhow::Result<Self> {
+        let mut table = Table::default();
+        table.restore_hashes(records)?;
+        table.restore_copies(records)?;
+        Ok(Self {
+            table: Mutex::new(table),
             max_copies: copy_bytes / page_size(),
             zeros: Copied { hash: hash_of(&[]), page: padded(&[]) },
             drop_pages: Box::new(drop_pages),
+            records: records.clone(),
+        })
+    }
+
+    /// Has the kernel drop the pages, so that only those read from now on need their copies handed over.
+    pub fn prepare_hand_over(self: &Arc<Self>) {
+        let (baselines, (done, wait)) = (self.clone(), mpsc::sync_channel(1));
+        let thread = std::thread::Builder::new().name("baselines".into());
+        if thread.spawn(move || done.send(baselines.drop_all_pages())).is_ok() {
+            let _ = wait.recv_timeout(MAX_HANDOVER_WAIT);
         }
+    }
+
+    /// Saves the copies of the pages that the kernel may still have.
+    pub fn hand_over(&self) -> anyhow::Result<Vec<Saved>> {
+        let (table, mut saved) = (self.table.lock(), Vec::new());
+        for (inode, file) in &table.files {
+            let cached = file.blocks.values().filter(|block| block.evictions >= table.dropped_below);
+            let hashes = HashSet::<&Hash>::from_iter(cached.flat_map(|block| block.hashes.iter().flatten()));
+            let pages = Vec::from_iter(hashes.into_iter().filter_map(|hash| Some(&**file.copies.get(hash)?)));
+            let pages = Bytes::from(pages.concat());
+            for piece in pages.chunks(COPY_RECORD_BYTES) {
+                saved.push(self.records.add(PAGE_COPIES, &(inode, pages.slice_ref(piece)))?);
+            }
+        }
+        Ok(saved)
     }
 
     /// Call before answering a request that gives the kernel these pages, or writes them back.
@@ -118,9 +167,14 @@ impl Baselines {
         let table = &mut *self.table.lock();
         let file = table.files.entry(inode).or_default();
         let before = (file.blocks.len(), file.copies.len());
-        for ((key, position), (hash, copy)) in positions(node, offset).zip(copies) {
+        let count = copies.len();
+        for (index, ((key, position), (hash, copy))) in positions(node, offset).zip(copies).enumerate() {
             let block = file.blocks.entry(key).or_default();
             (block.evictions, block.hashes[position]) = (table.evictions, Some(hash));
+            if position + 1 == BLOCK_PAGES || index + 1 == count {
+                let hashes = block.hashes.map(|hash| hash.map_or(0, Hash::get).to_le_bytes());
+                self.records.save(&mut block.saved, PAGE_HASHES, &(inode, key, hashes));
+            }
             if copy.is_some_and(|copy| file.copies.insert(hash, copy).is_none()) {
                 file.oldest_first.push_back(hash);
             }
@@ -162,23 +216,68 @@ impl Baselines {
         }
     }
 
+    /// As [`Self::free_unless`], for every file.
+    pub fn free_all_unless(&self, is_writable: impl Fn(InodeId) -> bool) {
+        let inodes = Vec::from_iter(self.table.lock().files.keys().copied());
+        inodes.into_iter().for_each(|inode| self.free_unless(inode, || is_writable(inode)));
+    }
+
     /// Frees the hashes that were recorded before this call. The kernel evicts pages without telling the mount, so a
     /// hash can be freed only after all pages have been dropped.
     fn evict_hashes(&self, delay: Duration) {
+        let dropped_below = self.drop_all_pages();
+        std::thread::sleep(delay);
+        let Table { files, blocks, is_evicting, .. } = &mut *self.table.lock();
+        files.values_mut().for_each(|file| file.blocks.retain(|_, block| block.evictions >= dropped_below));
+        (*blocks, *is_evicting) = (files.values().map(|file| file.blocks.len()).sum(), false);
+    }
+
+    /// Returns the new [`Table::dropped_below`].
+    fn drop_all_pages(&self) -> u64 {
         let mut table = self.table.lock();
         table.evictions += 1;
+        let evictions = table.evictions;
         let keys = table.files.values().flat_map(|file| file.blocks.keys());
         let nodes = HashSet::<u64>::from_iter(keys.map(|&(node, _)| node));
         drop(table);
         nodes.into_iter().for_each(&self.drop_pages);
-        std::thread::sleep(delay);
-        let Table { files, blocks, evictions, is_evicting, .. } = &mut *self.table.lock();
-        files.values_mut().for_each(|file| file.blocks.retain(|_, block| block.evictions == *evictions));
-        (*blocks, *is_evicting) = (files.values().map(|file| file.blocks.len()).sum(), false);
+        let mut table = self.table.lock();
+        table.dropped_below = table.dropped_below.max(evictions);
+        table.dropped_below
     }
 }
 
 impl Table {
+    fn restore_hashes(&mut self, records: &Records) -> anyhow::Result<()> {
+        for found in records.inherit::<SavedBlock>(PAGE_HASHES) {
+            let ((inode, key, hashes), saved) = found?;
+            let block =
+                Block { evictions: 0, hashes: hashes.map(|hash| Hash::new(u64::from_le_bytes(hash))), saved };
+            let replaced = self.files.entry(inode).or_default().blocks.insert(key, Box::new(block));
+            self.blocks += usize::from(replaced.is_none());
+        }
+        Ok(())
+    }
+
+    /// A copy is found by its hash, so one that is incomplete or out of date is never used.
+    fn restore_copies(&mut self, records: &Records) -> anyhow::Result<()> {
+        let mut unfinished = HashMap::<InodeId, Vec<u8>>::new();
+        for found in records.inherit::<(InodeId, Bytes)>(PAGE_COPIES) {
+            let ((inode, piece), _) = found?;
+            let (file, bytes) = (self.files.entry(inode).or_default(), unfinished.entry(inode).or_default());
+            bytes.extend_from_slice(&piece);
+            for page in bytes.chunks_exact(page_size()) {
+                let hash = hash_of(page);
+                if file.copies.insert(hash, page.into()).is_none() {
+                    file.oldest_first.push_back(hash);
+                    self.copies += 1;
+                }
+            }
+            bytes.drain(..bytes.len() / page_size() * page_size());
+        }
+        Ok(())
+    }
+
     /// Frees copies of the file that has most, so that a scan of a large file does not evict a small file's copies.
     fn trim_copies(&mut self, max_copies: usize) {
         while self.copies > max_copies {
@@ -228,7 +327,7 @@ mod tests {
     const FILE: InodeId = InodeId(7);
 
     fn baselines(copied_pages: usize) -> Arc<Baselines> {
-        Arc::new(Baselines::new(copied_pages * page_size(), |_| ()))
+        Arc::new(Baselines::restore(copied_pages * page_size(), &Records::default(), |_| ()).unwrap())
     }
 
     fn write_back(baselines: &Baselines, page: &[u8], present: &[u8]) -> Result<Vec<u8>, &'static str> {

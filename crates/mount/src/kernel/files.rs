@@ -15,112 +15,58 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use catena_client::{Attributes, InodeId};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
+use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
-use super::sizes::{AmbiguousWrite, Sizes};
+use super::records::{FILE, Records};
+use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, with_deadline};
-
-/// A writing thread changes the kernel's attributes when it wakes to our reply. It is assumed to have done so after
-/// this long.
-const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 
 /// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
     device: Arc<Device>,
     nodes: Arc<Nodes>,
     /// By node. Locked before `nodes`.
-    table: Mutex<HashMap<u64, KernelFile>>,
+    table: Mutex<HashMap<u64, SavedFile>>,
+    records: Records,
     update_forced: Condvar,
     /// The page reads that are being served, each with its node.
     page_reads: Mutex<Vec<(u64, Range<u64>)>>,
 }
 
-/// What the kernel may have cached for one FUSE node.
-#[derive(Clone, Default)]
-struct KernelFile {
-    /// The kernel's size is no less than this, once it has acted on the answers that have left.
-    min_size: u64,
-    /// What `min_size` was before a `fallocate` or a copy raised it. Until the kernel has acted on that call's answer,
-    /// it gives `stat` this size.
-    min_size_before_growth: Option<u64>,
-    /// The kernel's size, unless it ignored an answer.
-    latest: u64,
-    sizes: Sizes,
-    /// Counts the times that `min_size` fell.
-    shrinks: u64,
-    forced_updates_begun: u64,
-    forced_updates_answered: u64,
-    /// The thread that caused the last forced update, until it is known to have applied the reply.
-    forcing_thread: Option<u32>,
-    forced_at: Option<Instant>,
-    access: Access,
-    written_at: Option<Instant>,
-    has_pages: bool,
-}
-
-impl KernelFile {
-    fn new(attributes: &Attributes) -> Self {
-        let (min_size, access) = (attributes.size, Access::certain(attributes));
-        Self { min_size, sizes: Sizes::only(min_size), access, ..Self::default() }
-    }
-
-    /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
-    /// alone may explain a difference.
-    fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
-        let raced =
-            self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(fetched_after);
-        if !raced {
-            self.access.record_unlocked_reply(attributes);
-        }
-    }
-
-    /// Whether the kernel will check `user` against the latest permissions, if a lookup returns this node.
-    fn is_safe_for(&self, user: u32) -> bool {
-        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKE_UP_DELAY);
-        self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
-    }
-
-    /// Records the size in a reply for which the kernel holds no inode lock.
-    fn record_reported_size(&mut self, size: u64, fetched_after: Instant) {
-        self.sizes.record_unlocked_reply(size, fetched_after);
-        self.set_latest(size);
-    }
-
-    /// The kernel shrinks its size to `end`, if that is smaller. Its size can exceed `latest`, if it ignored that
-    /// answer.
-    fn note_end_of_pages(&mut self, end: u64) {
-        if end < self.latest.max(self.min_size) {
-            self.record_reported_size(end, Instant::now());
-        } else {
-            self.sizes.allow_shrinking_to(end);
-        }
-    }
-
-    fn set_latest(&mut self, size: u64) {
-        self.latest = size;
-        if size < self.min_size {
-            self.min_size = size;
-            self.shrinks += 1;
-        }
-    }
-}
-
 impl Files {
-    pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
-        Self {
+    /// Continues with the files that earlier processes saved.
+    pub fn restore(device: Arc<Device>, nodes: Arc<Nodes>, records: &Records) -> anyhow::Result<Self> {
+        let (inherited, now) = (records.inherit::<(u64, KernelFile)>(FILE), Instant::now());
+        let mut table = HashMap::with_capacity(inherited.len());
+        for found in inherited {
+            let ((node, state), saved) = found?;
+            table.insert(node, SavedFile::restore(state, saved, now));
+        }
+        Ok(Self {
             device,
             nodes,
-            table: Mutex::default(),
+            table: Mutex::new(table),
+            records: records.clone(),
             update_forced: Condvar::new(),
             page_reads: Mutex::default(),
-        }
+        })
+    }
+
+    pub fn hand_over(&self) {
+        self.table.lock().iter_mut().for_each(|(&node, file)| file.hand_over(node, &self.records));
+    }
+
+    /// The nodes that may have pages.
+    pub fn with_pages(&self) -> Vec<u64> {
+        self.table.lock().iter().filter(|(_, file)| file.state().has_pages).map(|(&node, _)| node).collect()
     }
 
     /// Chooses the FUSE node with which to answer `user`'s lookup of a file. `dentry` and `verified` are as for
@@ -136,12 +82,16 @@ impl Files {
         let (files, inode) = (&mut *self.table.lock(), attributes.inode);
         let known = self.nodes.all(inode);
         for &node in &known {
-            files.entry(node).and_modify(|file| file.check_access(attributes, fetched_after));
+            if let Some(file) =
+                files.get_mut(&node).filter(|file| file.state().access != Access::certain(attributes))
+            {
+                file.change(node, &self.records, |file| file.check_access(attributes, fetched_after));
+            }
         }
-        let is_safe_for = |node| files.get(&node).is_some_and(|file| file.is_safe_for(user));
+        let is_safe_for = |node| files.get(&node).is_some_and(|file| file.state().is_safe_for(user));
         let node = self.nodes.select_node(inode, dentry, verified, is_safe_for);
-        let file = files.entry(node).or_insert_with(|| KernelFile::new(attributes));
-        file.record_reported_size(attributes.size, fetched_after);
+        let file = files.entry(node).or_insert_with(|| SavedFile::new(KernelFile::new(attributes)));
+        file.change(node, &self.records, |file| file.record_reported_size(attributes.size, fetched_after));
         node
     }
 
@@ -149,9 +99,9 @@ impl Files {
     /// then be repeated. This way, mappings from before and after another host's rename share their pages.
     pub fn transfer_dentry(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
         let files = self.table.lock();
-        files.get(&node).filter(|opened| !opened.has_pages)?;
-        let is_successor =
-            |node| files.get(&node).is_some_and(|file| file.has_pages && file.is_safe_for(user));
+        let get = |node| files.get(&node).map(SavedFile::state);
+        get(node).filter(|opened| !opened.has_pages)?;
+        let is_successor = |node| get(node).is_some_and(|file| file.has_pages && file.is_safe_for(user));
         self.nodes.transfer_dentry(inode, node, is_successor)
     }
 
@@ -171,18 +121,20 @@ impl Files {
     }
 
     pub fn may_have_had_size(&self, node: u64, size: u64) -> bool {
-        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been(size))
+        self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_have_been(size))
     }
 
     pub fn rules_out_append_at(&self, node: u64, offset: u64) -> bool {
-        self.table.lock().get(&node).is_some_and(|file| file.sizes.rules_out_append_at(offset))
+        self.table.lock().get(&node).is_some_and(|file| file.state().sizes.rules_out_append_at(offset))
     }
 
     /// What [`Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
     pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
-        let Some(KernelFile { sizes, .. }) = table.get_mut(&node) else { return (Some(write.start), false) };
-        (sizes.check_write(write, self.device.min_part_bytes()), sizes.is_extended_by(write.end))
+        let Some(file) = table.get_mut(&node) else { return (Some(write.start), false) };
+        file.narrow(|KernelFile { sizes, .. }| {
+            (sizes.check_write(write, self.device.min_part_bytes()), sizes.is_extended_by(write.end))
+        })
     }
 
     /// Call once the kernel has the true size.
@@ -250,7 +202,9 @@ impl Files {
 
     /// Serves a request that fills the pages of `bytes`.
     pub fn read_pages<T>(&self, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
-        self.change(node, |file| file.has_pages = true);
+        if let Some(file) = self.table.lock().get_mut(&node).filter(|file| !file.state().has_pages) {
+            file.change(node, &self.records, |file| file.has_pages = true);
+        }
         let entry = (node, bytes);
         self.page_reads.lock().push(entry.clone());
         let outcome = read();
@@ -262,9 +216,15 @@ impl Files {
     /// For a node of any kind.
     pub fn forget(&self, node: u64, lookups: u64) {
         let mut files = self.table.lock();
-        if self.nodes.forget(node, lookups) {
+        if let Some(_record) = self.nodes.forget(node, lookups) {
             files.remove(&node);
         }
+    }
+
+    /// Returns whether the node was removed: see [`Nodes::forget_inherited`].
+    pub fn forget_inherited(&self, node: u64) -> bool {
+        let mut files = self.table.lock();
+        self.nodes.forget_inherited(node).inspect(|_record| drop(files.remove(&node))).is_some()
     }
 
     pub fn drop_pages(&self, inode: InodeId) {
@@ -322,6 +282,14 @@ impl Files {
         if self.get(node).is_some_and(|file| file.has_pages) {
             self.device.drop_pages(node);
         }
+    }
+
+    /// Serves and answers a [resizing call](SavedFile): one whose reply can change the kernel's size.
+    pub fn resize<T>(&self, node: u64, serve_and_answer: impl FnOnce() -> T) -> T {
+        self.table.lock().entry(node).and_modify(SavedFile::begin_resizing);
+        let outcome = serve_and_answer();
+        self.table.lock().entry(node).and_modify(|file| file.end_resizing(node, &self.records));
+        outcome
     }
 
     /// Serves and answers a call whose attributes the kernel applies however late they arrive.
@@ -385,34 +353,20 @@ impl Files {
     /// state. Later ones fetch a newer size, so they are not waited for.
     fn after_forced_update(&self, node: u64) -> Option<KernelFile> {
         let mut table = self.table.lock();
-        let begun = table.get(&node)?.forced_updates_begun;
+        let begun = table.get(&node)?.state().forced_updates_begun;
         self.update_forced.wait_while(&mut table, |table| {
-            table.get(&node).is_some_and(|it| it.forced_updates_answered < begun)
+            table.get(&node).is_some_and(|it| it.state().forced_updates_answered < begun)
         });
-        table.get(&node).cloned()
+        table.get(&node).map(SavedFile::state).cloned()
     }
 
     fn get(&self, node: u64) -> Option<KernelFile> {
-        self.table.lock().get(&node).cloned()
+        self.table.lock().get(&node).map(SavedFile::state).cloned()
     }
 
     fn change(&self, node: u64, change: impl FnOnce(&mut KernelFile)) {
-        self.table.lock().get_mut(&node).map(change);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_short_page_read_can_give_the_kernel_a_size_that_it_ignored_in_a_stat() {
-        let (mut file, fetched_after) = (KernelFile::default(), Instant::now());
-        // Another host has truncated the file to 19 bytes. The kernel ignores the `stat`, as its write overtook that.
-        file.sizes.note_write(39..40, 39, None);
-        file.record_reported_size(19, fetched_after);
-        assert!(file.sizes.rules_out_append_at(19));
-        file.note_end_of_pages(19);
-        assert!(file.sizes.may_have_been(19) && file.sizes.may_have_been(40));
+        if let Some(file) = self.table.lock().get_mut(&node) {
+            file.change(node, &self.records, change);
+        }
     }
 }

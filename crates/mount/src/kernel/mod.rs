@@ -6,8 +6,10 @@
 mod access;
 pub(crate) mod approvals;
 pub(crate) mod baselines;
+mod file;
 pub(crate) mod files;
 pub(crate) mod nodes;
+pub(crate) mod records;
 mod renamers;
 pub(crate) mod retries;
 pub(crate) mod sizes;

@@ -18,13 +18,17 @@
 //! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`].
 //!
 //! `files` also asks for a new node when another host changes a file's owner or mode.
+//!
+//! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
 
 use std::collections::HashMap;
 
 use catena_client::InodeId;
 use catena_types::Era;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
+use super::records::{NODE, Records, Saved};
 use super::renamers::Renamers;
 
 /// The kernel's ID for the mount's root, whichever directory that is. No lookup returns it.
@@ -36,7 +40,7 @@ const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 const MAX_DENTRIES: usize = 16;
 
 /// A name in a directory, as the kernel knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dentry {
     /// The kernel locks a directory by its node, and a directory can have several.
     parent_node: u64,
@@ -46,7 +50,10 @@ pub struct Dentry {
 
 /// Every node that the kernel has not forgotten, but for the root.
 #[derive(Default)]
-pub struct Nodes(Mutex<Table>);
+pub struct Nodes {
+    table: Mutex<Table>,
+    records: Records,
+}
 
 #[derive(Default)]
 struct Table {
@@ -58,8 +65,10 @@ struct Table {
     clock: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Node {
     node: u64,
+    inode: InodeId,
     lookups: u64,
     dentries: Vec<Dentry>,
     /// When it was made, unless a lookup has given it a second dentry since.
@@ -68,9 +77,27 @@ struct Node {
     detached_at: Option<u64>,
     /// Kept for directories only.
     renamers: Renamers,
+    /// This process has returned the node in a reply. Otherwise the node is *inherited*.
+    #[serde(skip)]
+    was_returned: bool,
+    #[serde(skip)]
+    saved: Saved,
 }
 
 impl Node {
+    fn save(&mut self, records: &Records) {
+        let mut saved = std::mem::take(&mut self.saved);
+        records.save(&mut saved, NODE, self);
+        self.saved = saved;
+    }
+
+    /// Counts a reply that names this node, and returns its ID.
+    fn count_lookup(&mut self, records: &Records) -> u64 {
+        (self.lookups, self.was_returned) = (self.lookups + 1, true);
+        self.save(records);
+        self.node
+    }
+
     fn is_only_at(&self, dentry: &Dentry) -> bool {
         self.dentries == std::slice::from_ref(dentry)
     }
@@ -91,16 +118,50 @@ impl Table {
         self.known.get_mut(&inode).into_iter().flatten()
     }
 
-    fn add(&mut self, inode: InodeId, dentry: &Dentry) -> u64 {
+    fn node(&mut self, inode: InodeId, node: u64) -> Option<&mut Node> {
+        self.nodes(inode).find(|known| known.node == node)
+    }
+
+    /// Makes a node, whose first lookup has yet to be counted.
+    fn add(&mut self, inode: InodeId, dentry: &Dentry) -> &mut Node {
         self.clock += 1;
         let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
         let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
-        self.aliases.extend(is_number_taken.then_some((node, inode)));
-        let (dentries, made_at) = (vec![dentry.clone()], Some(self.clock));
-        let known =
-            Node { node, lookups: 1, dentries, made_at, detached_at: None, renamers: Renamers::default() };
-        self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1)).push(known);
-        node
+        self.insert(Node {
+            node,
+            inode,
+            lookups: 0,
+            dentries: vec![dentry.clone()],
+            made_at: Some(self.clock),
+            detached_at: None,
+            renamers: Renamers::default(),
+            was_returned: false,
+            saved: Saved::default(),
+        })
+    }
+
+    fn insert(&mut self, known: Node) -> &mut Node {
+        self.aliases.extend((known.node != known.inode.0).then_some((known.node, known.inode)));
+        let nodes = self.known.entry(known.inode).or_insert_with(|| Vec::with_capacity(1));
+        nodes.push(known);
+        nodes.last_mut().expect("one was just added")
+    }
+
+    /// Removes a node if `is_gone` says so, and returns its record.
+    fn remove_if(
+        &mut self,
+        inode: InodeId,
+        node: u64,
+        is_gone: impl FnOnce(&mut Node) -> bool,
+    ) -> Option<Saved> {
+        let nodes = self.known.get_mut(&inode)?;
+        let position = nodes.iter().position(|known| known.node == node)?;
+        let removed = is_gone(&mut nodes[position]).then(|| nodes.remove(position))?;
+        self.aliases.remove(&node);
+        if nodes.is_empty() {
+            self.known.remove(&inode);
+        }
+        Some(removed.saved)
     }
 
     /// The node that is at `dentry`, or else one that has another name in the same parent.
@@ -110,23 +171,48 @@ impl Table {
         self.nodes(inode).filter(is_in_parent).min_by_key(|known| !known.is_only_at(dentry))
     }
 
-    fn detach_dentries(&mut self, inode: InodeId, node: u64) {
+    fn detach_dentries(&mut self, inode: InodeId, node: u64, records: &Records) {
         self.clock += 1;
         let now = self.clock;
-        if let Some(known) = self.nodes(inode).find(|known| known.node == node) {
+        if let Some(known) = self.node(inode, node) {
             (known.dentries, known.detached_at) = (Vec::new(), Some(now));
+            known.save(records);
         }
     }
 }
 
 impl Nodes {
+    /// Continues with the nodes that earlier processes saved.
+    pub fn restore(records: &Records) -> anyhow::Result<Self> {
+        let inherited = records.inherit::<Node>(NODE);
+        let mut table = Table { known: HashMap::with_capacity(inherited.len()), ..Table::default() };
+        for found in inherited {
+            let (known, saved) = found?;
+            let alias_made_at = (known.node != known.inode.0).then_some(known.node & !ALIAS_BIT);
+            table.clock =
+                table.clock.max(known.made_at.max(known.detached_at).max(alias_made_at).unwrap_or(0));
+            table.insert(Node { saved, ..known });
+        }
+        Ok(Self { table: Mutex::new(table), records: records.clone() })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.lock().known.is_empty()
+    }
+
+    /// The nodes that only earlier processes have returned.
+    pub fn inherited(&self) -> Vec<u64> {
+        let table = self.table.lock();
+        table.known.values().flatten().filter(|known| !known.was_returned).map(|known| known.node).collect()
+    }
+
     pub fn set_root(&self, directory: InodeId) {
-        self.0.lock().aliases.insert(ROOT_NODE, directory);
+        self.table.lock().aliases.insert(ROOT_NODE, directory);
     }
 
     pub fn inode(&self, node: u64) -> InodeId {
         let is_alias = node & ALIAS_BIT != 0 || node == ROOT_NODE;
-        let alias = is_alias.then(|| self.0.lock().aliases.get(&node).copied());
+        let alias = is_alias.then(|| self.table.lock().aliases.get(&node).copied());
         alias.flatten().unwrap_or(InodeId(node))
     }
 
@@ -136,7 +222,7 @@ impl Nodes {
 
     /// The oldest first. Pages and attributes are cached for each node, so an invalidation must reach them all.
     pub fn all(&self, inode: InodeId) -> Vec<u64> {
-        self.0.lock().nodes(inode).map(|known| known.node).collect()
+        self.table.lock().nodes(inode).map(|known| known.node).collect()
     }
 
     /// Returns the nodes whose other dentries are hard links of `dentry`, and detaches the nodes that fail that check.
@@ -147,13 +233,13 @@ impl Nodes {
             (!known.is_only_at(dentry) && known.has_room_for(dentry))
                 .then(|| (known.node, Vec::from_iter(others.chain([dentry]).cloned())))
         };
-        let checks = Vec::from_iter(self.0.lock().nodes(inode).filter_map(dentries_to_check));
+        let checks = Vec::from_iter(self.table.lock().nodes(inode).filter_map(dentries_to_check));
         let mut verified = Vec::new();
         for (node, dentries) in checks {
             if dentries.len() == 1 || are_links(&dentries) {
                 verified.push(node);
             } else {
-                self.0.lock().detach_dentries(inode, node);
+                self.table.lock().detach_dentries(inode, node, &self.records);
             }
         }
         verified
@@ -169,49 +255,49 @@ impl Nodes {
         verified: &[u64],
         is_safe_for: impl Fn(u64) -> bool,
     ) -> u64 {
-        let table = &mut *self.0.lock();
+        let table = &mut *self.table.lock();
         let fit = table
             .nodes(inode)
             .find(|known| known.may_be_returned_for(dentry, verified) && is_safe_for(known.node));
-        let Some(known) = fit else { return table.add(inode, dentry) };
-        known.lookups += 1;
+        let Some(known) = fit else { return table.add(inode, dentry).count_lookup(&self.records) };
         if !known.dentries.contains(dentry) {
             known.dentries.push(dentry.clone());
             known.made_at = None;
         }
-        known.node
+        known.count_lookup(&self.records)
     }
 
     /// As [`Self::select_node`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a
     /// rename come from one thread, so it is enough that a thread which may be renaming the node never finds it under a
     /// second name.
     pub fn select_directory_node(&self, inode: InodeId, dentry: &Dentry, thread: Option<u32>) -> u64 {
-        let table = &mut *self.0.lock();
-        let node = match table.directory_for(inode, dentry) {
+        let table = &mut *self.table.lock();
+        let known = match table.directory_for(inode, dentry) {
             Some(known)
                 if thread.is_some_and(|thread| known.renamers.may_be_moving_to(thread, &dentry.name)) =>
             {
                 let refused = known.node;
-                table.detach_dentries(inode, refused);
+                table.detach_dentries(inode, refused, &self.records);
                 table.add(inode, dentry)
             }
             Some(known) => {
-                known.lookups += 1;
                 known.dentries[0].clone_from(dentry);
-                known.node
+                known
             }
             None => table.add(inode, dentry),
         };
-        if let Some((known, thread)) = table.nodes(inode).find(|known| known.node == node).zip(thread) {
+        if let Some(thread) = thread {
             known.renamers.note_lookup(thread, &dentry.name);
         }
-        node
+        known.count_lookup(&self.records)
     }
 
     /// `thread` has asked for the attributes of `node`.
     pub fn note_getattr(&self, inode: InodeId, node: u64, thread: u32) {
-        if let Some(known) = self.0.lock().nodes(inode).find(|known| known.node == node) {
-            known.renamers.rule_out(thread);
+        if let Some(known) = self.table.lock().node(inode, node)
+            && known.renamers.rule_out(thread)
+        {
+            known.save(&self.records);
         }
     }
 
@@ -226,7 +312,7 @@ impl Nodes {
         opened: u64,
         is_successor: impl Fn(u64) -> bool,
     ) -> Option<u64> {
-        let table = &mut *self.0.lock();
+        let table = &mut *self.table.lock();
         let nodes = table.known.get_mut(&inode)?;
         let position = nodes.iter().position(|known| known.node == opened)?;
         let (older, [Node { dentries, made_at: made_at @ Some(_), .. }, ..]) = nodes.split_at_mut(position)
@@ -240,19 +326,23 @@ impl Nodes {
         let successor = older.iter_mut().find(|known| may_inherit(known) && is_successor(known.node))?;
         successor.dentries.push(dentry.clone());
         successor.made_at = None;
+        successor.save(&self.records);
         let successor = successor.node;
-        table.detach_dentries(inode, opened);
+        table.detach_dentries(inode, opened, &self.records);
         Some(successor)
     }
 
     /// This host has removed or replaced a name of `inode`.
     pub fn note_removal(&self, inode: InodeId, dentry: &Dentry) {
-        self.0.lock().nodes(inode).for_each(|known| known.dentries.retain(|other| other != dentry));
+        for known in self.table.lock().nodes(inode) {
+            known.dentries.retain(|other| other != dentry);
+            known.save(&self.records);
+        }
     }
 
     /// This host has renamed `inode`, and the kernel moves its own record.
     pub fn note_move(&self, inode: InodeId, from: &Dentry, to: &Dentry) {
-        for known in self.0.lock().nodes(inode) {
+        for known in self.table.lock().nodes(inode) {
             if known.dentries.contains(from) {
                 known.renamers = Renamers::default();
             }
@@ -262,25 +352,25 @@ impl Nodes {
                 .iter_mut()
                 .filter(|dentry| *dentry == from)
                 .for_each(|dentry| dentry.clone_from(to));
+            known.save(&self.records);
         }
     }
 
-    /// Returns whether the kernel no longer has the node.
-    pub fn forget(&self, node: u64, lookups: u64) -> bool {
+    /// If the kernel no longer has the node, returns its record. The caller drops that after the node's other records,
+    /// so that a crash leaves none of those without a node.
+    pub fn forget(&self, node: u64, lookups: u64) -> Option<Saved> {
         let inode = self.inode(node);
-        let Table { known, aliases, .. } = &mut *self.0.lock();
-        let Some(nodes) = known.get_mut(&inode) else { return true };
-        let Some(position) = nodes.iter().position(|known| known.node == node) else { return true };
-        nodes[position].lookups = nodes[position].lookups.saturating_sub(lookups);
-        let is_gone = nodes[position].lookups == 0;
-        if is_gone {
-            nodes.remove(position);
-            aliases.remove(&node);
-        }
-        if nodes.is_empty() {
-            known.remove(&inode);
-        }
-        is_gone
+        self.table.lock().remove_if(inode, node, |known| {
+            known.lookups = known.lookups.saturating_sub(lookups);
+            known.save(&self.records);
+            known.lookups == 0
+        })
+    }
+
+    /// As [`Self::forget`] for all of a node's lookups, unless this process has returned the node.
+    pub fn forget_inherited(&self, node: u64) -> Option<Saved> {
+        let inode = self.inode(node);
+        self.table.lock().remove_if(inode, node, |known| !known.was_returned)
     }
 }
 
@@ -355,7 +445,7 @@ mod tests {
         nodes.forget(alias, 1);
         assert_eq!(nodes.inode(alias), FILE);
         nodes.forget(alias, 1);
-        let table = nodes.0.lock();
+        let table = nodes.table.lock();
         assert!(table.known.is_empty() && table.aliases.is_empty());
     }
 }

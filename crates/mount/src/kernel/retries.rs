@@ -8,34 +8,53 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::records::{RETRY, Records, Saved};
+
 /// How long a repeated `open` is expected. It may also never come, if its lookup fails.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// FUSE gives this ID to every thread outside the mount's PID namespace.
 const ANY_HIDDEN_THREAD: u32 = 0;
 
-#[derive(Default)]
-pub struct Retries(Mutex<Vec<Retry>>);
+/// The repeated opens that are expected. Each is [saved](super::records).
+pub struct Retries {
+    expected: Mutex<Vec<Retry>>,
+    records: Records,
+}
 
 struct Retry {
     thread: u32,
     /// The node that the repeated call will open, unless the name changes again.
     expected_node: Option<u64>,
     since: Instant,
+    _saved: Saved,
 }
 
 impl Retries {
+    pub fn restore(records: &Records) -> anyhow::Result<Self> {
+        let restore = |((thread, expected_node), _saved)| Retry {
+            thread,
+            expected_node,
+            since: Instant::now(),
+            _saved,
+        };
+        let expected = records.inherit(RETRY).map(|found| found.map(restore)).collect::<Result<_, _>>()?;
+        Ok(Self { expected: Mutex::new(expected), records: records.clone() })
+    }
+
     /// Returns the error that makes the kernel repeat the thread's `open`.
     pub fn request(&self, thread: u32, expected_node: Option<u64>) -> Errno {
-        let mut retries = self.0.lock();
+        let mut retries = self.expected.lock();
         retries.retain(|retry| retry.thread != thread || retry.expected_node != expected_node);
-        retries.push(Retry { thread, expected_node, since: Instant::now() });
+        let mut saved = Saved::default();
+        self.records.save(&mut saved, RETRY, &(thread, expected_node));
+        retries.push(Retry { thread, expected_node, since: Instant::now(), _saved: saved });
         Errno::STALE
     }
 
     /// Whether the `open` of `node` that `thread` is making now may be a repeated one. Threads outside the PID
     /// namespace all have ID 0, so their record is removed only when the `open` names the expected node.
     pub fn take(&self, thread: u32, node: u64) -> bool {
-        let mut retries = self.0.lock();
+        let mut retries = self.expected.lock();
         retries.retain(|retry| retry.since.elapsed() < RETRY_TIMEOUT);
         let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
         let is_this_call = |retry: &Retry| {

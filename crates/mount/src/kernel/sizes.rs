@@ -16,13 +16,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use serde::{Deserialize, Serialize};
+
 /// Beyond this many, the lowest earlier sizes are merged into one range, with all that lies between them.
 const MAX_EARLIER_RANGES: usize = 4096;
 /// Linux shortens any longer write to this.
 const MAX_CALL_BYTES: u64 = 2 << 30;
 
 /// The set of sizes that the kernel may have cached for one FUSE node.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sizes {
     latest: u64,
     /// Earlier sizes that are still possible, in order. Shared, because every request copies its node's record.
@@ -31,6 +33,7 @@ pub struct Sizes {
     lowest: u64,
     highest: u64,
     /// When a write last made the kernel's size larger for certain, and that size.
+    #[serde(skip)]
     extended: Option<(Instant, u64)>,
     ambiguous: Option<AmbiguousWrite>,
     /// Sizes that are being sent with `Device::raise_size`, which can take effect even after a later truncate.
@@ -38,7 +41,7 @@ pub struct Sizes {
 }
 
 /// A write that may have been an append, and whose caller could not be inspected to find out.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct AmbiguousWrite {
     pub offset: u64,
     /// The write is the last request of its system call: it is too short to be an earlier part of a split call.
@@ -168,7 +171,9 @@ impl Sizes {
     /// is at least `min_size`.
     pub fn prune(&mut self, min_size: u64) {
         let passed = self.first_ending_after(min_size);
-        Arc::make_mut(&mut self.earlier_sizes).drain(..passed);
+        let earlier_sizes = Arc::make_mut(&mut self.earlier_sizes);
+        earlier_sizes.drain(..passed);
+        earlier_sizes.iter_mut().take(1).for_each(|range| range.start = range.start.max(min_size));
         self.lowest = min_size;
         self.highest = self.earlier_sizes.last().map_or(0, |range| range.end - 1).max(self.latest);
     }
@@ -181,6 +186,55 @@ impl Sizes {
         if let Some(range) = self.earlier_sizes.get(index).filter(|range| range.start <= size).cloned() {
             let rest = [range.start..size, size + 1..range.end].into_iter().filter(|rest| !rest.is_empty());
             Arc::make_mut(&mut self.earlier_sizes).splice(index..=index, rest);
+        }
+    }
+
+    /// Whether [`Self::merged`] would lose nothing.
+    pub fn fits_in(&self, max_ranges: usize) -> bool {
+        self.earlier_sizes.len() <= max_ranges
+    }
+
+    /// A superset in which the lowest earlier sizes are merged, so that `max_ranges` are left.
+    pub fn merged(&self, max_ranges: usize) -> Self {
+        let mut merged = self.clone();
+        if !self.fits_in(max_ranges) {
+            let mut kept = self.earlier_sizes[self.earlier_sizes.len() - max_ranges..].to_vec();
+            kept[0].start = self.earlier_sizes[0].start;
+            merged.earlier_sizes = Arc::new(kept);
+        }
+        merged
+    }
+
+    /// For a kernel whose sizes are either `self` or the more recent `other`.
+    pub fn or(&self, other: &Self) -> Self {
+        let mut ranges = Vec::from_iter(self.earlier_sizes.iter().chain(&*other.earlier_sizes).cloned());
+        if self.latest != other.latest {
+            ranges.extend([self.latest, other.latest].map(|size| size..size + 1));
+        }
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, kept| {
+            let overlaps = next.start < kept.end;
+            if overlaps {
+                kept.end = kept.end.max(next.end);
+            }
+            overlaps
+        });
+        Self {
+            latest: self.latest.max(other.latest),
+            earlier_sizes: Arc::new(ranges),
+            lowest: self.lowest.min(other.lowest),
+            highest: self.highest.max(other.highest),
+            extended: None,
+            ambiguous: None,
+            raising: other.raising.clone(),
+        }
+    }
+
+    /// Call in a successor process. The raises of the dead process may or may not have taken effect, even late.
+    pub fn abandon_raises(&mut self) {
+        for size in std::mem::take(&mut self.raising) {
+            self.keep_possible(size);
+            self.highest = self.highest.max(size);
         }
     }
 

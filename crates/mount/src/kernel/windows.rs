@@ -11,7 +11,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
+use super::records::{PAGE_FAULTS, READ_AHEAD_SETTING, Records, Saved};
 use crate::fuse::ReadAheadSetting;
 
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
@@ -32,6 +34,7 @@ pub struct ReadAheadWindows {
     faults: Mutex<HashMap<u64, Faults>>,
     /// `None` if this process may not change it.
     setting: Option<Mutex<Setting>>,
+    records: Records,
 }
 
 struct Setting {
@@ -39,12 +42,15 @@ struct Setting {
     /// The window that is in force, and the value that the setting had before, unless it has that now.
     changed: Option<(u64, u64)>,
     narrows_from: Instant,
+    /// The operator's value, while another is in force. A successor would otherwise take ours for the operator's.
+    saved: Saved,
 }
 
 /// One file's page reads. A *run* is a series of reads, each of which lies near the one before.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Faults {
     /// The last read of each recent run.
+    #[serde(skip)]
     recent: VecDeque<Range<u64>>,
     /// The number of runs, and their bytes after the first read. Both are halved from time to time.
     runs: u64,
@@ -83,10 +89,28 @@ impl Faults {
 }
 
 impl ReadAheadWindows {
-    pub fn new(file: Option<ReadAheadSetting>) -> Self {
+    /// Puts back the operator's setting if an earlier process changed it, and keeps what that process handed over.
+    pub fn restore(file: Option<ReadAheadSetting>, records: &Records) -> anyhow::Result<Self> {
+        for found in records.inherit(READ_AHEAD_SETTING) {
+            let (configured, _saved) = found?;
+            if let Some(Err(error)) = file.as_ref().map(|file| file.set(configured)) {
+                tracing::warn!("cannot put back the mount's read_ahead_kb: {error}");
+            }
+        }
+        let faults = records.inherit(PAGE_FAULTS).map(|found| found.map(|(faults, _)| faults));
         let setting =
-            file.map(|file| Mutex::new(Setting { file, changed: None, narrows_from: Instant::now() }));
-        Self { faults: Mutex::default(), setting }
+            |file| Setting { file, changed: None, narrows_from: Instant::now(), saved: Saved::default() };
+        Ok(Self {
+            faults: Mutex::new(faults.collect::<anyhow::Result<_>>()?),
+            setting: file.map(setting).map(Mutex::new),
+            records: records.clone(),
+        })
+    }
+
+    pub fn hand_over(&self) -> anyhow::Result<Vec<Saved>> {
+        let faults = self.faults.lock();
+        let learned = faults.iter().filter(|(_, faults)| faults.window().is_some());
+        learned.map(|faults| self.records.add(PAGE_FAULTS, &faults)).collect()
     }
 
     pub fn note_page_read(&self, node: u64, read: Range<u64>) {
@@ -101,14 +125,14 @@ impl ReadAheadWindows {
     pub fn prepare_open(&self, node: Option<u64>) {
         let Some(setting) = &self.setting else { return };
         let window = node.and_then(|node| self.faults.lock().get(&node)?.window());
-        if let Err(error) = setting.lock().change(window) {
+        if let Err(error) = setting.lock().change(window, &self.records) {
             tracing::debug!("cannot change the kernel's read-ahead: {error}");
         }
     }
 }
 
 impl Setting {
-    fn change(&mut self, window: Option<u64>) -> std::io::Result<()> {
+    fn change(&mut self, window: Option<u64>, records: &Records) -> std::io::Result<()> {
         let now = Instant::now();
         if window.is_none_or(|window| window > DEFAULT_WINDOW_BYTES) {
             self.narrows_from = now + WAKE_UP_DELAY;
@@ -123,7 +147,11 @@ impl Setting {
         let bytes = window.map_or(configured, |window| {
             if window > DEFAULT_WINDOW_BYTES { window.max(configured) } else { window }
         });
+        records.save(&mut self.saved, READ_AHEAD_SETTING, &configured);
         self.file.set(bytes)?;
+        if window.is_none() {
+            self.saved = Saved::default();
+        }
         self.changed = window.map(|window| (window, configured));
         Ok(())
     }

@@ -1,0 +1,202 @@
+//! The state that [`files`](super::files) keeps for one FUSE node, and how a successor process gets it.
+
+use std::time::{Duration, Instant};
+
+use catena_client::Attributes;
+use serde::{Deserialize, Serialize};
+
+use super::access::Access;
+use super::records::{FILE, Records, Saved};
+use super::sizes::Sizes;
+
+/// Bounds the work of saving a change. After a crash, the sizes between merged ranges count as possible.
+const MAX_SAVED_RANGES: usize = 8;
+/// A writing thread changes the kernel's attributes when it wakes to our reply. It is assumed to have done so after
+/// this long.
+const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
+
+/// What the kernel may have cached for one FUSE node.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct KernelFile {
+    /// The kernel's size is no less than this, once it has acted on the answers that have left.
+    pub min_size: u64,
+    /// What `min_size` was before a `fallocate` or a copy raised it. Until the kernel has acted on that call's answer,
+    /// it gives `stat` this size.
+    pub min_size_before_growth: Option<u64>,
+    /// The kernel's size, unless it ignored an answer.
+    pub latest: u64,
+    pub sizes: Sizes,
+    /// Counts the times that `min_size` fell.
+    #[serde(skip)]
+    pub shrinks: u64,
+    #[serde(skip)]
+    pub forced_updates_begun: u64,
+    #[serde(skip)]
+    pub forced_updates_answered: u64,
+    /// The thread that caused the last forced update, until it is known to have applied the reply.
+    pub forcing_thread: Option<u32>,
+    #[serde(skip)]
+    pub forced_at: Option<Instant>,
+    pub access: Access,
+    #[serde(skip)]
+    pub written_at: Option<Instant>,
+    pub has_pages: bool,
+}
+
+impl KernelFile {
+    pub fn new(attributes: &Attributes) -> Self {
+        let (min_size, access) = (attributes.size, Access::certain(attributes));
+        Self { min_size, sizes: Sizes::only(min_size), access, ..Self::default() }
+    }
+
+    /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
+    /// alone may explain a difference.
+    pub fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
+        let raced =
+            self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(fetched_after);
+        if !raced {
+            self.access.record_unlocked_reply(attributes);
+        }
+    }
+
+    /// Whether the kernel will check `user` against the latest permissions, if a lookup returns this node.
+    pub fn is_safe_for(&self, user: u32) -> bool {
+        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKE_UP_DELAY);
+        self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
+    }
+
+    /// Records the size in a reply for which the kernel holds no inode lock.
+    pub fn record_reported_size(&mut self, size: u64, fetched_after: Instant) {
+        self.sizes.record_unlocked_reply(size, fetched_after);
+        self.set_latest(size);
+    }
+
+    /// The kernel shrinks its size to `end`, if that is smaller. Its size can exceed `latest`, if it ignored that
+    /// answer.
+    pub fn note_end_of_pages(&mut self, end: u64) {
+        if end < self.latest.max(self.min_size) {
+            self.record_reported_size(end, Instant::now());
+        } else {
+            self.sizes.allow_shrinking_to(end);
+        }
+    }
+
+    pub fn set_latest(&mut self, size: u64) {
+        self.latest = size;
+        if size < self.min_size {
+            self.min_size = size;
+            self.shrinks += 1;
+        }
+    }
+
+    /// For a kernel whose state is either `self` or the more recent `other`.
+    fn or(&self, other: &Self) -> Self {
+        Self {
+            min_size: self.min_size.min(other.min_size),
+            latest: self.latest.min(other.latest),
+            sizes: self.sizes.merged(MAX_SAVED_RANGES).or(&other.sizes.merged(MAX_SAVED_RANGES)),
+            access: self.access.or(other.access),
+            ..other.clone()
+        }
+    }
+}
+
+/// A [`KernelFile`] whose every change is [saved](super::records).
+///
+/// A write or a truncate changes the state before its reply leaves. If the process dies in between, the call fails and
+/// the kernel keeps its old size. So while such a *resizing call* is unanswered, the record covers both outcomes.
+pub struct SavedFile {
+    state: KernelFile,
+    resizing: Option<Box<Resizing>>,
+    saved: Saved,
+}
+
+struct Resizing {
+    calls: usize,
+    /// Covers every state since the first of the calls began.
+    covered: KernelFile,
+    has_changed: bool,
+}
+
+impl SavedFile {
+    /// The first change saves it.
+    pub fn new(state: KernelFile) -> Self {
+        Self { state, resizing: None, saved: Saved::default() }
+    }
+
+    pub fn restore(mut state: KernelFile, saved: Saved, now: Instant) -> Self {
+        state.sizes.abandon_raises();
+        // The time of the last write is not saved.
+        state.written_at = Some(now);
+        Self { state, resizing: None, saved }
+    }
+
+    pub fn state(&self) -> &KernelFile {
+        &self.state
+    }
+
+    pub fn change<T>(
+        &mut self,
+        node: u64,
+        records: &Records,
+        change: impl FnOnce(&mut KernelFile) -> T,
+    ) -> T {
+        let outcome = change(&mut self.state);
+        if let Some(resizing) = &mut self.resizing {
+            (resizing.covered, resizing.has_changed) = (resizing.covered.or(&self.state), true);
+        }
+        self.save(node, records);
+        outcome
+    }
+
+    /// For a change after which the record is still right, even if it allows more than it must.
+    pub fn narrow<T>(&mut self, change: impl FnOnce(&mut KernelFile) -> T) -> T {
+        change(&mut self.state)
+    }
+
+    pub fn begin_resizing(&mut self) {
+        let first = || Box::new(Resizing { calls: 0, covered: self.state.clone(), has_changed: false });
+        self.resizing.get_or_insert_with(first).calls += 1;
+    }
+
+    /// Call once the reply has left.
+    pub fn end_resizing(&mut self, node: u64, records: &Records) {
+        self.resizing.iter_mut().for_each(|resizing| resizing.calls = resizing.calls.saturating_sub(1));
+        if self.resizing.take_if(|resizing| resizing.calls == 0).is_some_and(|ended| ended.has_changed) {
+            self.save(node, records);
+        }
+    }
+
+    /// Saves every size separately. If they do not fit, the merged ones remain, which are safe too.
+    pub fn hand_over(&mut self, node: u64, records: &Records) {
+        if !self.state.sizes.fits_in(MAX_SAVED_RANGES) {
+            let _ = records.try_save(&mut self.saved, FILE, &(node, &self.state));
+        }
+    }
+
+    fn save(&mut self, node: u64, records: &Records) {
+        let state = self.resizing.as_ref().map_or(&self.state, |resizing| &resizing.covered);
+        if state.sizes.fits_in(MAX_SAVED_RANGES) {
+            records.save(&mut self.saved, FILE, &(node, state));
+        } else {
+            let merged = KernelFile { sizes: state.sizes.merged(MAX_SAVED_RANGES), ..state.clone() };
+            records.save(&mut self.saved, FILE, &(node, merged));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_page_read_can_give_the_kernel_a_size_that_it_ignored_in_a_stat() {
+        let (mut file, fetched_after) = (KernelFile::default(), Instant::now());
+        // Another host has truncated the file to 19 bytes. The kernel ignores the `stat`, as its write overtook that.
+        file.sizes.note_write(39..40, 39, None);
+        file.record_reported_size(19, fetched_after);
+        assert!(file.sizes.rules_out_append_at(19));
+        file.note_end_of_pages(19);
+        assert!(file.sizes.may_have_been(19) && file.sizes.may_have_been(40));
+    }
+}

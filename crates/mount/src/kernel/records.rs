@@ -1,0 +1,117 @@
+//! Keeps what the mount knows about the kernel in the [`RecoveryTable`], for the next serving process.
+//!
+//! A record is saved before the reply that makes it necessary. The process can die between the two, so a successor must
+//! be right whether or not the kernel got that reply.
+//!
+//! Values are encoded by position, and read by the next and the previous release. To change one, add a version.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use catena_recovery::{Kind, Record, RecoveryTable};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Two markers without a value. A table that has the first but not the second lacks a record.
+const IN_USE: Kind = Kind(20);
+const COMPLETE: Kind = Kind(21);
+pub const NODE: Kind = Kind(22);
+pub const FILE: Kind = Kind(23);
+pub const PAGE_HASHES: Kind = Kind(24);
+pub const RETRY: Kind = Kind(25);
+pub const READ_AHEAD_SETTING: Kind = Kind(26);
+/// The remaining kinds are written only for a planned handover.
+pub const PAGE_COPIES: Kind = Kind(30);
+pub const WATCH: Kind = Kind(31);
+pub const PAGE_FAULTS: Kind = Kind(32);
+
+/// Nearly every value fits, and so is encoded without an allocation.
+const SMALL_VALUE_BYTES: usize = 512;
+
+#[derive(Serialize, Deserialize)]
+enum Versioned<T> {
+    V1(T),
+}
+
+/// The adapter's part of the recovery table. The default keeps nothing.
+#[derive(Clone, Default)]
+pub struct Records {
+    table: RecoveryTable,
+    markers: Arc<Mutex<Markers>>,
+}
+
+#[derive(Default)]
+struct Markers {
+    _in_use: Option<Record>,
+    complete: Option<Record>,
+}
+
+/// The place of one value in the table. Dropping it removes the value.
+#[derive(Default)]
+pub struct Saved(Option<Record>);
+
+impl Records {
+    /// Fails if an earlier process could not save a record, because its successor could give wrong answers.
+    pub fn open(table: &RecoveryTable) -> anyhow::Result<Self> {
+        let take = |kind| table.take_inherited(kind).pop().map(|(record, _)| record);
+        let (in_use, complete) = (take(IN_USE), take(COMPLETE));
+        ensure!(in_use.is_none() || complete.is_some(), INCOMPLETE);
+        let complete = Some(complete.map_or_else(|| table.insert(COMPLETE, &[]), Ok)?);
+        let _in_use = Some(in_use.map_or_else(|| table.insert(IN_USE, &[]), Ok)?);
+        Ok(Self { table: table.clone(), markers: Arc::new(Mutex::new(Markers { _in_use, complete })) })
+    }
+
+    /// Takes the values of `kind` that earlier processes left, the oldest first.
+    pub fn inherit<T: DeserializeOwned>(
+        &self,
+        kind: Kind,
+    ) -> impl ExactSizeIterator<Item = anyhow::Result<(T, Saved)>> + use<T> {
+        self.table.take_inherited(kind).into_iter().map(move |(record, bytes)| {
+            let Versioned::V1(value) = postcard::from_bytes(&bytes)
+                .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
+            Ok((value, Saved(Some(record))))
+        })
+    }
+
+    /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor.
+    pub fn save(&self, saved: &mut Saved, kind: Kind, value: &impl Serialize) {
+        if let Err(error) = self.try_save(saved, kind, value)
+            && self.markers.lock().complete.take().is_some()
+        {
+            tracing::error!("cannot save a recovery record, so a crash will now end this mount: {error}");
+        }
+    }
+
+    /// Adds a value that only a planned handover needs.
+    pub fn add(&self, kind: Kind, value: &impl Serialize) -> anyhow::Result<Saved> {
+        let mut saved = Saved::default();
+        self.try_save(&mut saved, kind, value).map(|()| saved)
+    }
+
+    /// As [`Self::save`], but after an error the old value remains in force.
+    pub fn try_save(&self, saved: &mut Saved, kind: Kind, value: &impl Serialize) -> anyhow::Result<()> {
+        if !self.table.is_kept() {
+            return Ok(());
+        }
+        let (value, mut small) = (Versioned::V1(value), [0; SMALL_VALUE_BYTES]);
+        let bytes = match postcard::to_slice(&value, &mut small) {
+            Ok(bytes) => &*bytes,
+            Err(_) => &postcard::to_stdvec(&value)?,
+        };
+        match &mut saved.0 {
+            Some(record) => record.replace(bytes)?,
+            None => saved.0 = Some(self.table.insert(kind, bytes)?),
+        }
+        Ok(())
+    }
+
+    /// Fails if a successor would refuse the table.
+    pub fn check_complete(&self) -> anyhow::Result<()> {
+        ensure!(!self.table.is_kept() || self.markers.lock().complete.is_some(), INCOMPLETE);
+        Ok(())
+    }
+}
+
+const INCOMPLETE: &str =
+    "the mount's recovery table is incomplete, because memory ran short; unmount and mount again";
