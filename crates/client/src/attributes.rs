@@ -264,7 +264,7 @@ impl Core {
         let mut releases = Vec::from_iter(
             ends_mode.then(|| self.give_up_mode(inode, &mut state, AfterCommit::Release)).transpose()?,
         );
-        let errors = state.errors.clone();
+        let errors = state.errors.counts();
         drop(state);
         releases.extend(self.release_early(inode, true, false));
         let (reply, ticket) =
@@ -274,6 +274,7 @@ impl Core {
         self.apply_info(inode, &mut state, &info, ticket.sent);
         if changes.size == Some(0) && !changes.only_grow {
             state.errors.record_emptied(&errors);
+            state.save();
         }
         Ok(state.merged(info.attributes))
     }

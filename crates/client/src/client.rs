@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
+use catena_recovery::RecoveryTable;
 use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope, ThreadPool};
@@ -15,7 +16,7 @@ use crate::data_cache::DataCache;
 use crate::handle::table::HandleTable;
 use crate::inode::Inode;
 use crate::inode_cache::InodeCache;
-use crate::session::{KeepAlive, Session, SessionTable, connect};
+use crate::session::{Identity, KeepAlive, Session, SessionTable, connect};
 use crate::write::WriteResources;
 use crate::{Error, ROOT, Result};
 
@@ -60,6 +61,9 @@ pub struct Config {
     /// Use one of the sessions that meta reserves for mounts.
     #[arg(skip)]
     pub is_mount: bool,
+    /// Where the client keeps what a successor needs after a restart, and finds what a predecessor left.
+    #[arg(skip)]
+    pub recovery: RecoveryTable,
 }
 
 impl Config {
@@ -76,6 +80,7 @@ impl Config {
             cache_mib: Some(0),
             wait_seconds: WAIT_SECONDS,
             is_mount: false,
+            recovery: RecoveryTable::default(),
         }
     }
 }
@@ -107,7 +112,7 @@ pub struct ClientHealth {
 /// One host's view of the file system. Clones share it.
 ///
 /// End it with [`Client::shutdown`]. Merely dropping the last clone is like a crash: unsynced writes are
-/// lost, and other hosts must wait out its leases.
+/// lost, the recovery table is closed, and other hosts must wait out its leases unless a successor takes over.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) core: Arc<Core>,
@@ -120,6 +125,7 @@ struct StopOnDrop(Arc<Core>);
 
 impl Drop for StopOnDrop {
     fn drop(&mut self) {
+        self.0.recovery.close();
         self.0.sessions.stop();
     }
 }
@@ -130,7 +136,8 @@ impl Drop for StopOnDrop {
 /// jobs in a pool that comes before its own, or the pools could deadlock.
 pub(crate) struct Core {
     pub endpoint: Endpoint,
-    is_mount: bool,
+    pub is_mount: bool,
+    pub recovery: RecoveryTable,
     pub sessions: Arc<SessionTable>,
     pub inodes: InodeCache,
     pub handles: HandleTable,
@@ -143,19 +150,50 @@ pub(crate) struct Core {
     pub tasks: Arc<ThreadPool>,
 }
 
-impl Client {
-    /// Waits until the cluster has formed and the root volume has a leader. Fails with `ETIMEDOUT`, and the reason,
-    /// after [`Config::wait_seconds`].
-    pub fn connect(config: Config) -> Result<Self> {
-        let credentials =
-            Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
-        let core = Arc::new(Core::new(credentials, &config));
-        let client = Self { core: core.clone(), _stop_on_drop: Arc::new(StopOnDrop(core.clone())) };
-        connect::await_service(core.io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
-        core.io.interruptibly(|deadline| core.io.chunks.wait_for_table(deadline))?;
-        client.getattr(ROOT)?;
+/// A client that has reached the cluster and has no session yet, so it can wait beside the client that it will replace.
+pub struct Prepared {
+    config: Config,
+    endpoint: Endpoint,
+    sessions: Arc<SessionTable>,
+    io: Arc<ChunkIo>,
+}
+
+impl Prepared {
+    /// Starts the client, with the handles, locks and errors that a predecessor has left in `recovery`. That process
+    /// must have died or handed over. A client with a predecessor does not wait for meta here: its calls do.
+    pub fn resume(self, recovery: RecoveryTable) -> Result<Client> {
+        let core = Arc::new(Core::new(self, recovery));
+        let client = Client { core: core.clone(), _stop_on_drop: Arc::new(StopOnDrop(core.clone())) };
+        core.recover()?;
+        if core.sessions.all().is_empty() {
+            client.getattr(ROOT)?;
+        }
         spawn("maintenance", move || core.run_maintenance())?;
         Ok(client)
+    }
+}
+
+impl Client {
+    /// [`Client::prepare`], then [`Prepared::resume`] with [`Config::recovery`].
+    pub fn connect(config: Config) -> Result<Self> {
+        let recovery = config.recovery.clone();
+        Self::prepare(config)?.resume(recovery)
+    }
+
+    /// Waits until the cluster has formed and the root volume has a leader. Fails with `ETIMEDOUT`, and the reason,
+    /// after [`Config::wait_seconds`].
+    pub fn prepare(config: Config) -> Result<Prepared> {
+        let credentials =
+            Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
+        let endpoint = Endpoint::new(credentials)
+            .with_source_ip(config.source_ip)
+            .with_encrypt_bulk(config.encrypt_bulk)
+            .with_congestion_control(config.congestion_control.clone());
+        let sessions = Arc::<SessionTable>::default();
+        let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
+        connect::await_service(io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
+        io.interruptibly(|deadline| io.chunks.wait_for_table(deadline))?;
+        Ok(Prepared { config, endpoint, sessions, io })
     }
 
     /// The capacity and free space of the volume that holds `inode`.
@@ -204,7 +242,7 @@ impl Client {
         let mut outcome = Ok(());
         for inode in self.core.inodes.watched() {
             let mut state = inode.state.lock();
-            let errors = state.errors.clone();
+            let errors = state.errors.counts();
             self.core.await_appends(&inode, &mut state)?;
             self.core.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
             outcome = outcome.and(state.errors.check_writes_since(&errors));
@@ -218,36 +256,37 @@ impl Client {
 }
 
 impl Core {
-    fn new(credentials: Credentials, config: &Config) -> Self {
-        let endpoint = Endpoint::new(credentials)
-            .with_source_ip(config.source_ip)
-            .with_encrypt_bulk(config.encrypt_bulk)
-            .with_congestion_control(config.congestion_control.clone());
-        let sessions = Arc::<SessionTable>::default();
-        let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
+    fn new(Prepared { config, endpoint, sessions, io }: Prepared, recovery: RecoveryTable) -> Self {
         let cache_mib = config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize);
         let bytes = |mib: usize| mib.saturating_mul(1 << 20);
         Self {
             endpoint,
             is_mount: config.is_mount,
             sessions,
-            inodes: InodeCache::default(),
-            handles: HandleTable::default(),
+            inodes: InodeCache::new(recovery.clone()),
+            handles: HandleTable::new(recovery.clone()),
             data: DataCache::new(bytes(config.read_ahead_mib), bytes(cache_mib)),
             io,
             writes: WriteResources::new(bytes(config.write_behind_mib)),
             recalls: ThreadPool::new("recall", RECALL_THREADS),
             tasks: ThreadPool::new("task", TASK_THREADS),
+            recovery,
         }
     }
 
     /// Opens the session on first use.
     pub fn session(self: &Arc<Self>, volume: VolumeId) -> Result<Arc<Session>> {
-        self.sessions.get_or_start(volume, |session| {
-            let managers = self.io.chunks.manager().clone();
-            let keep_alive = KeepAlive::new(self.clone(), session, &self.endpoint, managers, self.is_mount);
-            spawn("session", move || keep_alive.run())
+        self.sessions.get_or_start(volume, || {
+            let session = Session::new(Identity::new(&self.recovery, volume, self.is_mount)).into();
+            self.keep_alive(&session).map(|()| session)
         })
+    }
+
+    /// Starts the thread that joins the volume's leader and renews the session.
+    pub fn keep_alive(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
+        let managers = self.io.chunks.manager().clone();
+        let keep_alive = KeepAlive::new(self.clone(), session.clone(), &self.endpoint, managers);
+        spawn("session", move || keep_alive.run())
     }
 
     pub fn inode(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {

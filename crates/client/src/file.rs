@@ -81,6 +81,7 @@ impl Client {
         // A caller that is being killed will not see the error.
         if interrupt::check().is_ok() {
             state.errors.record_reported();
+            state.save();
         }
         outcome
     }
@@ -120,6 +121,11 @@ impl Client {
 }
 
 impl State {
+    pub fn record_opened(&mut self, options: OpenOptions) {
+        self.opens += 1;
+        self.writable_opens += u32::from(options.write);
+    }
+
     fn record_closed(&mut self, options: OpenOptions) {
         self.opens -= 1;
         self.writable_opens -= u32::from(options.write);
@@ -133,18 +139,16 @@ impl Core {
             return Err(meta::Error::ReadOnly.into());
         }
         let mut state = inode.state.lock();
-        state.opens += 1;
-        state.writable_opens += u32::from(options.write);
+        state.record_opened(options);
         state.opening += 1;
         let prepared = self.prepare_to_open(&inode, &mut state, kind, options);
         state.opening -= 1;
-        if let Err(error) = prepared {
-            state.record_closed(options);
-            return Err(error);
-        }
-        let errors_at_open = state.errors.clone();
+        // The handle's record refers to the inode's errors, so those must be saved first.
+        let errors_at_open = prepared.and_then(|()| state.try_save()).map(|()| state.errors.counts());
         drop(state);
-        Ok(self.handles.insert(OpenFile::new(inode, options, errors_at_open)))
+        let opened =
+            errors_at_open.and_then(|errors| self.handles.insert(inode.clone(), kind, options, errors));
+        opened.inspect_err(|_| inode.state.lock().record_closed(options))
     }
 
     fn prepare_to_open(

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catena_recovery::RecoveryTable;
 use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -22,6 +23,7 @@ use crate::handle::errors::FileErrors;
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
+use crate::recovery::InodeRecords;
 use crate::session::Session;
 use crate::write::{Owner, PendingAppends, RangeLeases, Streams};
 use crate::{Result, interrupt};
@@ -41,8 +43,18 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
-    pub fn new(id: InodeId, session: Arc<Session>, invalidator: Arc<Invalidator>) -> Self {
-        Self { id, session, state: Mutex::new(State::new(id, invalidator)), changed: Condvar::new() }
+    pub fn new(
+        id: InodeId,
+        session: Arc<Session>,
+        invalidator: Arc<Invalidator>,
+        recovery: RecoveryTable,
+    ) -> Self {
+        Self {
+            id,
+            session,
+            state: Mutex::new(State::new(id, invalidator, recovery)),
+            changed: Condvar::new(),
+        }
     }
 
     pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {
@@ -55,7 +67,7 @@ impl Inode {
 }
 
 pub(crate) struct State {
-    id: InodeId,
+    pub id: InodeId,
     invalidator: Arc<Invalidator>,
     /// The highest serial in any reply or recall for this inode.
     pub serial: Serial,
@@ -115,6 +127,8 @@ pub(crate) struct State {
     pub writable_opens: u32,
     pub locks: HeldLocks,
     pub errors: FileErrors,
+    /// What a successor would know of the unsynced writes, the errors and the locks.
+    pub records: InodeRecords,
 }
 
 /// The state that lasts for as long as a shared lease mode does.
@@ -134,7 +148,7 @@ pub(crate) struct SharedUse {
 }
 
 impl State {
-    fn new(id: InodeId, invalidator: Arc<Invalidator>) -> Self {
+    fn new(id: InodeId, invalidator: Arc<Invalidator>, recovery: RecoveryTable) -> Self {
         let never = Timestamp::default();
         let attributes = meta::Attributes {
             kind: Kind::File,
@@ -187,6 +201,7 @@ impl State {
             writable_opens: 0,
             locks: HeldLocks::default(),
             errors: FileErrors::default(),
+            records: InodeRecords::new(recovery),
         }
     }
 
@@ -222,6 +237,12 @@ impl State {
             LeaseMode::Owned(_) => true,
             LeaseMode::None | LeaseMode::SharedRead | LeaseMode::SharedWrite(_) => false,
         }
+    }
+
+    /// Whether a write that has returned would be lost, or might be, if the file's write lease ended now.
+    pub fn has_buffered_writes_at_risk(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
+            || self.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -384,7 +405,7 @@ mod tests {
     use super::*;
 
     fn new_state() -> State {
-        State::new(InodeId(7), Arc::default())
+        State::new(InodeId(7), Arc::default(), RecoveryTable::default())
     }
 
     fn info(serial: u64, size: u64, mode: Option<LeaseMode>) -> InodeInfo {

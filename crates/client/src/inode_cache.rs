@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Name, Release, VolumeId};
 use parking_lot::{Mutex, RwLock};
@@ -31,9 +32,14 @@ pub(crate) struct InodeCache {
     /// Locked after an inode's state, never before.
     pub name_filters: Mutex<NameFilters>,
     pub invalidator: Arc<Invalidator>,
+    recovery: RecoveryTable,
 }
 
 impl InodeCache {
+    pub fn new(recovery: RecoveryTable) -> Self {
+        Self { recovery, ..Self::default() }
+    }
+
     fn shard(&self, id: InodeId) -> &RwLock<HashMap<InodeId, Arc<Inode>>> {
         // Files that were made in a row have every second number.
         &self.inodes[(id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % SHARDS]
@@ -44,7 +50,8 @@ impl InodeCache {
     }
 
     pub fn get_or_insert(&self, id: InodeId, session: &Arc<Session>) -> Arc<Inode> {
-        let new = || Arc::new(Inode::new(id, session.clone(), self.invalidator.clone()));
+        let new =
+            || Arc::new(Inode::new(id, session.clone(), self.invalidator.clone(), self.recovery.clone()));
         self.get(id).unwrap_or_else(|| self.shard(id).write().entry(id).or_insert_with(new).clone())
     }
 

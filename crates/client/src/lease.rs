@@ -183,9 +183,7 @@ impl Core {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.errors.lose();
         }
-        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
-            || state.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
-        {
+        if state.has_buffered_writes_at_risk() {
             state.errors.record_dropped_writes();
         }
         if state.mode.epoch().is_some() {
@@ -199,6 +197,7 @@ impl Core {
         self.inodes.end_names(inode.id, &mut state);
         state.end_mode();
         state.held = false;
+        state.save_all();
         inode.changed.notify_all();
     }
 }
@@ -258,6 +257,7 @@ impl LeaseHolder for Core {
             if !std::mem::take(&mut state.pending_appends).is_empty() {
                 state.errors.lose();
                 state.errors.record_dropped_writes();
+                state.save();
             }
         }
         self.inodes.name_filters.lock().forget(volume);

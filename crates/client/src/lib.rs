@@ -20,6 +20,7 @@
 //! - `inode` is one file's cached state, `inode_cache` the table of inodes, and `handle` the table of open files.
 //! - `lease` gets leases and gives them back. `data_cache` caches file data under those leases.
 //! - `names`, `attributes`, `file`, `locks`, `read` and `write` implement the calls of [`Client`].
+//! - `recovery` keeps what a restarted process needs to go on, and `handover` prepares for a planned restart.
 //! - `client` assembles the parts, `maintenance` runs the background tasks, and `proxy` shares one client among a
 //!   host's processes.
 
@@ -31,6 +32,7 @@ mod data_cache;
 mod error;
 mod file;
 mod handle;
+mod handover;
 mod inode;
 mod inode_cache;
 mod interrupt;
@@ -41,19 +43,22 @@ mod names;
 mod piece;
 mod proxy;
 mod read;
+mod recovery;
 mod session;
 mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use budget::{Budget, Credit};
+pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
-pub use client::{Client, ClientHealth, Config, Usage};
+pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;
 pub use error::{Error, Result};
 pub use handle::cursor::DirectoryEntry;
 pub use handle::locks::{Lock, LockFamily};
 pub use handle::{Handle, OpenOptions};
+pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, Reader, serve_proxy};
 pub use write::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};

@@ -26,7 +26,7 @@ impl Client {
                     let mut state = inode.state.lock();
                     if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
                         state.locks.granted(handle, &lock);
-                        return Ok(());
+                        return state.try_save_all();
                     }
                 }
             }
@@ -52,6 +52,7 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
         awaited.iter().any(|holder| state.locks.unlocking.contains(holder))
     })?;
     state.locks.before_asking(handle, lock);
+    state.try_save_all()?;
     Ok(state.locks.closes(lock))
 }
 
@@ -62,12 +63,32 @@ pub(crate) struct PendingUnlocks(Vec<(Holder, Ranges)>);
 impl PendingUnlocks {
     /// Closing any descriptor of a file drops all of the process's POSIX locks on it.
     pub fn of_process(inode: &Inode, owner: u64) -> Self {
-        Self(inode.state.lock().locks.close(|holder, _| holder == (LockFamily::Posix, owner)))
+        Self::begin(inode, |holder, _| holder == (LockFamily::Posix, owner))
     }
 
     /// The last close drops `flock` locks, and POSIX locks that belong to the open file and not to a process.
     pub fn of_open_file(inode: &Inode, closed: Handle) -> Self {
-        Self(inode.state.lock().locks.close(|_, handle| handle == closed))
+        Self::begin(inode, |_, handle| handle == closed)
+    }
+
+    /// The unlocks that a predecessor had begun, and those for the handles that it was releasing.
+    pub fn of_predecessor(inode: &Inode, is_open: impl Fn(Handle) -> bool) -> Self {
+        let locks = &mut inode.state.lock().locks;
+        locks.close(|_, handle| !is_open(handle));
+        Self(locks.unlocks_in_progress())
+    }
+
+    fn begin(inode: &Inode, is_meant: impl Fn(Holder, Handle) -> bool) -> Self {
+        let mut state = inode.state.lock();
+        let unlocks = state.locks.close(is_meant);
+        if !unlocks.is_empty() {
+            state.save_all();
+        }
+        Self(unlocks)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn finish(self, inode: &Inode) {
@@ -79,8 +100,13 @@ impl PendingUnlocks {
                     inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
                 });
             }
-            let unlocking = &mut inode.state.lock().locks.unlocking;
+            let mut state = inode.state.lock();
+            let unlocking = &mut state.locks.unlocking;
             unlocking.iter().position(|left| *left == holder).map(|position| unlocking.swap_remove(position));
+            // If this client has handed over meanwhile, its successor must send the unlock.
+            if inode.session.check_alive().is_ok() {
+                state.save_all();
+            }
             inode.changed.notify_all();
         }
     }

@@ -52,6 +52,7 @@ impl Core {
     fn maintain_inode(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
         let mut state = inode.state.lock();
         state.drop_lagging_pages(now);
+        state.save();
         if !state.needs_watching() {
             self.inodes.unwatch(inode.id);
         } else if !state.has_task && due_task(&state, now).is_some() {

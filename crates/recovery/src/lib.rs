@@ -17,9 +17,9 @@ mod blocks;
 mod tests;
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use parking_lot::Mutex;
 use rustix::fs::MemfdFlags;
@@ -109,6 +109,12 @@ impl RecoveryTable {
     /// Hands the table over to a successor. Once this returns, nothing that this process does changes the table.
     pub fn close(&self) {
         self.0.iter().for_each(|shared| shared.lock().is_closed = true);
+    }
+}
+
+impl fmt::Debug for RecoveryTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RecoveryTable").field("is_kept", &self.is_kept()).finish()
     }
 }
 

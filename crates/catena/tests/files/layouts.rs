@@ -14,7 +14,14 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
     let meta = cluster.plan().address(cluster.leader(Kind::Meta).unwrap());
     let (caller, client) = (Caller::<Meta>::new(&cluster.endpoint(Role::Client).unwrap(), meta), ClientId(1));
     let ask = |request| caller.call_blocking(&request, Duration::from_secs(60)).unwrap().unwrap();
-    let join = Join { client, floor: None, appends: Vec::new(), claims: vec![], is_last_page: true };
+    let join = Join {
+        client,
+        floor: None,
+        appends: Vec::new(),
+        claims: vec![],
+        is_last_page: true,
+        predecessors: Vec::new(),
+    };
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
     let operation = Operation::Acquire { inode, want: Want::Read };
     let call = Call {

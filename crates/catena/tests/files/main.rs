@@ -16,6 +16,7 @@ mod model;
 mod monitoring;
 mod quotas;
 mod repair;
+mod restarts;
 mod scopes;
 mod sharing;
 mod slices;

@@ -114,7 +114,14 @@ impl Raw {
         let server = self.metas().into_iter().find(|meta| meta.volume == u32::from(volume.0)).unwrap();
         let (caller, client) = (Caller::new(&self.endpoint, server.address), ClientId(rand::random()));
         let mut session = Session { caller, client, joined: Serial(0), sequence: 0 };
-        let join = meta::Join { client, floor: None, claims: vec![], appends: vec![], is_last_page: true };
+        let join = meta::Join {
+            client,
+            floor: None,
+            claims: vec![],
+            appends: vec![],
+            is_last_page: true,
+            predecessors: Vec::new(),
+        };
         let Ok(Reply::Joined(joined)) = session.ask(meta::Request::Join(join)) else { panic!() };
         session.joined = joined.join_serial;
         session
@@ -355,6 +362,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             claims: vec![],
             appends,
             is_last_page: true,
+            predecessors: Vec::new(),
         };
         assert_eq!(session.ask(meta::Request::Join(join)), Err(Error::Forbidden));
         assert_eq!(session.ask(meta::Request::Backup { from: 0 }), Err(Error::NeedsAdmin));

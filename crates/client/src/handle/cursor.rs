@@ -23,8 +23,9 @@ pub struct DirectoryEntry<'a> {
 }
 
 /// One handle's listing in progress. The caller supplies the offset; the cursor remembers where the listing stops.
-#[derive(Default)]
 pub(crate) struct DirectoryCursor {
+    /// Where the listing stops, once its first page has been fetched.
+    last_cookie: Option<u64>,
     /// The page that was fetched last.
     page: Option<Page>,
 }
@@ -67,6 +68,14 @@ impl Page {
 }
 
 impl DirectoryCursor {
+    pub fn new(last_cookie: Option<u64>) -> Self {
+        Self { last_cookie, page: None }
+    }
+
+    pub fn last_cookie(&self) -> Option<u64> {
+        self.last_cookie
+    }
+
     /// As [`Client::readdir`](crate::Client::readdir).
     pub fn read(
         &mut self,
@@ -78,9 +87,11 @@ impl DirectoryCursor {
         loop {
             let page = match self.page.as_ref().filter(|_| offset > 0) {
                 Some(page) if page.entries_after(offset).is_some() => page,
-                earlier => {
-                    let last_cookie = earlier.map(|page| page.listing.newest_cookie);
-                    &*self.page.insert(Page::fetch(session, directory, offset, last_cookie)?)
+                _ => {
+                    let page =
+                        Page::fetch(session, directory, offset, self.last_cookie.filter(|_| offset > 0))?;
+                    self.last_cookie = Some(page.listing.newest_cookie);
+                    &*self.page.insert(page)
                 }
             };
             for entry in page.entries_after(offset).ok_or_else(Error::unexpected_reply)? {

@@ -10,32 +10,56 @@
 //!   result reaches nobody.
 
 use catena_wire::meta;
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// One inode's errors. A handle takes a snapshot when it is opened, and reports whatever has been added since.
-#[derive(Clone, Default)]
+/// One inode's errors. A handle takes a snapshot of the counts when it is opened, and reports whatever has been added
+/// since.
+#[derive(Default)]
 pub(crate) struct FileErrors {
-    /// Times that open handles were made to refuse writes, syncs and closes.
-    failures: u64,
-    /// Times that the file or a lock on it went to another host, after which open handles refuse reads too.
-    losses: u64,
-    /// Times that a sync reported and cleared `unreported`. The handles that were open then keep the error.
-    reports: u64,
+    counts: ErrorCounts,
     latest: Option<Error>,
     unreported: Option<Error>,
 }
 
+/// How many errors an inode has had. It is part of the [recovery records](crate::recovery), so its fields cannot change.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ErrorCounts {
+    /// Times that open handles were made to refuse writes, syncs and closes.
+    failures: u64,
+    /// Times that the file or a lock on it went to another host, after which open handles refuse reads too.
+    losses: u64,
+    /// Times that a sync reported and cleared the unreported error. The handles that were open then keep the error.
+    reports: u64,
+}
+
 impl FileErrors {
+    pub fn from_parts(counts: ErrorCounts, latest: Option<Error>, unreported: Option<Error>) -> Self {
+        Self { counts, latest, unreported }
+    }
+
+    pub fn counts(&self) -> ErrorCounts {
+        self.counts
+    }
+
+    pub fn latest(&self) -> Option<&Error> {
+        self.latest.as_ref()
+    }
+
+    pub fn unreported(&self) -> Option<&Error> {
+        self.unreported.as_ref()
+    }
+
     /// Makes the open handles fail with `error`.
     pub fn fail(&mut self, error: Error) {
-        self.failures += 1;
+        self.counts.failures += 1;
         self.latest = Some(error);
     }
 
     /// The file, or a lock on it, has gone to another host.
     pub fn lose(&mut self) {
-        self.losses += 1;
+        self.counts.losses += 1;
         self.fail(meta::Error::Revoked.into());
     }
 
@@ -44,25 +68,25 @@ impl FileErrors {
         self.unreported.clone_from(&self.latest);
     }
 
-    pub fn has_failed_since(&self, earlier: &Self) -> bool {
-        self.failures != earlier.failures
+    pub fn has_failed_since(&self, earlier: &ErrorCounts) -> bool {
+        self.counts.failures != earlier.failures
     }
 
-    pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
+    pub fn check_writes_since(&self, earlier: &ErrorCounts) -> Result<()> {
         match &self.latest {
-            Some(error) if self.has_failed_since(earlier) || self.reports != earlier.reports => {
+            Some(error) if self.has_failed_since(earlier) || self.counts.reports != earlier.reports => {
                 Err(error.clone())
             }
             _ => Ok(()),
         }
     }
 
-    pub fn check_reads_since(&self, earlier: &Self) -> Result<()> {
-        if self.losses == earlier.losses { Ok(()) } else { Err(meta::Error::Revoked.into()) }
+    pub fn check_reads_since(&self, earlier: &ErrorCounts) -> Result<()> {
+        if self.counts.losses == earlier.losses { Ok(()) } else { Err(meta::Error::Revoked.into()) }
     }
 
     /// For a call whose success says that this host's writes to the file are safe.
-    pub fn check_safe_since(&self, earlier: &Self) -> Result<()> {
+    pub fn check_safe_since(&self, earlier: &ErrorCounts) -> Result<()> {
         self.check_writes_since(earlier)?;
         self.unreported.clone().map_or(Ok(()), Err)
     }
@@ -74,13 +98,13 @@ impl FileErrors {
     /// A sync is about to return the unreported error, if there is one, to its caller.
     pub fn record_reported(&mut self) {
         if let Some(error) = self.unreported.take() {
-            self.reports += 1;
+            self.counts.reports += 1;
             self.latest = Some(error);
         }
     }
 
     /// The file has been truncated to zero by a call that began at `earlier`. Writes dropped since then still count.
-    pub fn record_emptied(&mut self, earlier: &Self) {
+    pub fn record_emptied(&mut self, earlier: &ErrorCounts) {
         if !self.has_failed_since(earlier) {
             self.unreported = None;
         }

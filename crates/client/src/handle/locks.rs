@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 use catena_wire::meta::{self, LockKind};
 
 use super::Handle;
+use crate::recovery::LockFact;
 
 /// The system call that a lock comes from: `flock` or `fcntl`. Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +69,10 @@ struct Holding {
 }
 
 impl Holding {
+    fn not_held(&self) -> Ranges {
+        self.handles.values().flatten().fold(vec![0..=u64::MAX], without)
+    }
+
     fn subtract(&mut self, lock: &Lock) {
         for ranges in self.handles.values_mut() {
             *ranges = without(std::mem::take(ranges), &(lock.start..=lock.end));
@@ -87,6 +92,37 @@ fn without(ranges: Ranges, removed: &RangeInclusive<u64>) -> Ranges {
 impl HeldLocks {
     pub fn holds_any(&self) -> bool {
         self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
+    }
+
+    /// Everything that a successor must know of the locks.
+    pub fn facts(&self) -> impl Iterator<Item = (Holder, LockFact)> {
+        let of_handles = self.holders.iter().flat_map(|(&holder, holding)| {
+            holding.handles.iter().flat_map(move |(&Handle(handle), ranges)| {
+                let held = ranges.iter().map(move |range| LockFact::Held {
+                    handle,
+                    start: *range.start(),
+                    end: *range.end(),
+                });
+                held.chain([LockFact::Requested { handle }]).map(move |fact| (holder, fact))
+            })
+        });
+        of_handles.chain(self.unlocking.iter().map(|&holder| (holder, LockFact::Unlocking)))
+    }
+
+    /// Adds one of a predecessor's [`Self::facts`].
+    pub fn restore(&mut self, holder: Holder, fact: LockFact) {
+        let (handle, range) = match fact {
+            LockFact::Requested { handle } => (handle, None),
+            LockFact::Held { handle, start, end } => (handle, Some(start..=end)),
+            LockFact::Unlocking => return self.unlocking.push(holder),
+        };
+        self.holders.entry(holder).or_default().handles.entry(Handle(handle)).or_default().extend(range);
+    }
+
+    /// The ranges that meta must unlock for each holder in `unlocking`.
+    pub fn unlocks_in_progress(&self) -> Vec<(Holder, Ranges)> {
+        let not_held = |holder| self.holders.get(holder).unwrap_or(&Holding::default()).not_held();
+        self.unlocking.iter().map(|holder| (*holder, not_held(holder))).collect()
     }
 
     pub fn clear_held(&mut self) {
@@ -119,12 +155,12 @@ impl HeldLocks {
     /// Forgets the matching handles' locks, and returns the ranges that meta must unlock for each holder.
     pub fn close(&mut self, is_meant: impl Fn(Holder, Handle) -> bool) -> Vec<(Holder, Ranges)> {
         let mut unlocks = Vec::new();
-        self.holders.retain(|&holder, Holding { handles, closes }| {
-            if handles.extract_if(|&handle, _| is_meant(holder, handle)).count() > 0 {
-                *closes += 1;
-                unlocks.push((holder, handles.values().flatten().fold(vec![0..=u64::MAX], without)));
+        self.holders.retain(|&holder, holding| {
+            if holding.handles.extract_if(|&handle, _| is_meant(holder, handle)).count() > 0 {
+                holding.closes += 1;
+                unlocks.push((holder, holding.not_held()));
             }
-            !handles.is_empty()
+            !holding.handles.is_empty()
         });
         self.unlocking.extend(unlocks.iter().map(|(holder, _)| holder));
         unlocks

@@ -8,6 +8,8 @@
 //! | errors that calls must report | [`errors::FileErrors`] | the inode, with a snapshot in each open file |
 //! | the locks held through each handle | [`locks::HeldLocks`] | the inode, because one lock owner may use several handles |
 //!
+//! All of it is also saved in the [recovery table](crate::recovery), so that it survives a restart.
+//!
 //! The calls that use this state are in [`crate::file`], [`crate::locks`] and [`crate::names::directory`].
 
 pub(crate) mod cursor;

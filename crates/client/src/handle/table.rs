@@ -1,36 +1,70 @@
 //! The table of open handles.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use catena_recovery::RecoveryTable;
+use catena_types::InodeId;
+use catena_wire::meta::Kind;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
-use super::cursor::DirectoryCursor;
-use super::errors::FileErrors;
+use super::cursor::{DirectoryCursor, DirectoryEntry};
+use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
+use crate::recovery::{Saved, SavedError, SavedHandle, SavedHandleLimit, warn_if_unsaved};
 use crate::{Error, Result};
+
+/// Handle numbers are reserved in the recovery table this many at a time.
+const RESERVED_NUMBERS: u64 = 1 << 20;
 
 /// What one [`Handle`] refers to.
 pub(crate) struct OpenFile {
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
-    errors_at_open: FileErrors,
+    errors_at_open: ErrorCounts,
     /// Once set, the handle may no longer change the file's size.
     first_write_error: OnceLock<Error>,
-    pub cursor: Mutex<DirectoryCursor>,
+    cursor: Mutex<DirectoryCursor>,
+    /// `None` once the handle has been released.
+    saved: Mutex<Option<Saved<SavedHandle>>>,
 }
 
 impl OpenFile {
-    pub fn new(inode: Arc<Inode>, options: OpenOptions, errors_at_open: FileErrors) -> Self {
-        Self { inode, options, errors_at_open, first_write_error: OnceLock::new(), cursor: Mutex::default() }
+    fn new(inode: Arc<Inode>, saved: Saved<SavedHandle>) -> Self {
+        let SavedHandle { write, sync, errors_at_open, last_cookie, .. } = *saved;
+        Self {
+            inode,
+            options: OpenOptions { write, sync, ..OpenOptions::default() },
+            errors_at_open,
+            first_write_error: saved
+                .first_write_error
+                .as_ref()
+                .map(Error::from)
+                .map(OnceLock::from)
+                .unwrap_or_default(),
+            cursor: Mutex::new(DirectoryCursor::new(last_cookie)),
+            saved: Mutex::new(Some(saved)),
+        }
     }
 
     pub fn record_write_error(&self, error: &Error) {
-        self.first_write_error.get_or_init(|| error.clone());
+        if self.first_write_error.set(error.clone()).is_ok() {
+            warn_if_unsaved(self.save(|saved| saved.first_write_error = Some(SavedError::from(error))));
+        }
+    }
+
+    /// As [`Client::readdir`](crate::Client::readdir).
+    pub fn list(&self, offset: u64, accept: impl FnMut(DirectoryEntry<'_>) -> bool) -> Result<()> {
+        let mut cursor = self.cursor.lock();
+        let outcome = cursor.read(&self.inode.session, self.inode.id, offset, accept);
+        self.save(|saved| saved.last_cookie = cursor.last_cookie()).and(outcome)
+    }
+
+    fn save(&self, edit: impl FnOnce(&mut SavedHandle)) -> Result<()> {
+        self.saved.lock().as_mut().map_or(Ok(()), |saved| saved.update(edit))
     }
 
     /// Locks the inode. If this client is a writer whose session has expired, first waits for the session to be
@@ -73,14 +107,24 @@ impl OpenFile {
 }
 
 /// Maps handles to open files.
-#[derive(Default)]
 pub(crate) struct HandleTable {
-    /// The last number issued. Numbers are never reused.
-    latest: AtomicU64,
+    recovery: RecoveryTable,
+    numbers: Mutex<Numbers>,
     open: RwLock<HashMap<Handle, Arc<OpenFile>>>,
 }
 
+/// Numbers are never reused, even by a successor.
+#[derive(Default)]
+struct Numbers {
+    latest: u64,
+    limit: Option<Saved<SavedHandleLimit>>,
+}
+
 impl HandleTable {
+    pub fn new(recovery: RecoveryTable) -> Self {
+        Self { recovery, numbers: Mutex::default(), open: RwLock::default() }
+    }
+
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenFile>> {
         self.open.read().get(&handle).cloned().ok_or(Errno::BADF.into())
     }
@@ -93,13 +137,55 @@ impl HandleTable {
         self.open.read().values().cloned().collect()
     }
 
-    pub fn insert(&self, file: OpenFile) -> Handle {
-        let handle = Handle(self.latest.fetch_add(1, Ordering::Relaxed) + 1);
-        self.open.write().insert(handle, Arc::new(file));
+    /// Each open handle, with its inode and its options.
+    pub fn list(&self) -> Vec<(Handle, InodeId, OpenOptions)> {
+        self.open.read().iter().map(|(&handle, file)| (handle, file.inode.id, file.options)).collect()
+    }
+
+    pub fn insert(
+        &self,
+        inode: Arc<Inode>,
+        kind: Kind,
+        options: OpenOptions,
+        errors_at_open: ErrorCounts,
+    ) -> Result<Handle> {
+        let saved = SavedHandle {
+            number: self.next_number()?,
+            inode: inode.id,
+            is_directory: kind == Kind::Directory,
+            write: options.write,
+            sync: options.sync,
+            errors_at_open,
+            first_write_error: None,
+            last_cookie: None,
+        };
+        Ok(self.restore(inode, Saved::insert(&self.recovery, saved)?))
+    }
+
+    /// Adds the open file that a record describes.
+    pub fn restore(&self, inode: Arc<Inode>, saved: Saved<SavedHandle>) -> Handle {
+        let (handle, file) = (Handle(saved.number), Arc::new(OpenFile::new(inode, saved)));
+        self.open.write().insert(handle, file);
         handle
     }
 
+    /// Goes on numbering above the numbers that a predecessor had reserved.
+    pub fn restore_limit(&self, limit: Saved<SavedHandleLimit>) {
+        *self.numbers.lock() = Numbers { latest: limit.0, limit: Some(limit) };
+    }
+
     pub fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
-        self.open.write().remove(&handle).ok_or(Errno::BADF.into())
+        let file = self.open.write().remove(&handle).ok_or(Errno::BADF)?;
+        *file.saved.lock() = None;
+        Ok(file)
+    }
+
+    fn next_number(&self) -> Result<u64> {
+        let Numbers { latest, limit } = &mut *self.numbers.lock();
+        if limit.as_ref().is_none_or(|limit| limit.0 == *latest) {
+            Saved::set(limit, &self.recovery, SavedHandleLimit(*latest + RESERVED_NUMBERS))?;
+        }
+        *latest += 1;
+        Ok(*latest)
     }
 }

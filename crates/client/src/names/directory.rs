@@ -18,7 +18,6 @@ impl Client {
         offset: u64,
         accept: impl FnMut(DirectoryEntry<'_>) -> bool,
     ) -> Result<()> {
-        let file = self.core.handles.get(handle)?;
-        file.cursor.lock().read(&file.inode.session, file.inode.id, offset, accept)
+        self.core.handles.get(handle)?.list(offset, accept)
     }
 }

@@ -332,7 +332,7 @@ impl Core {
     /// none may have been dropped.
     fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
-        let errors = state.errors.clone();
+        let errors = state.errors.counts();
         self.sync(inode, &mut state)?;
         state.errors.check_safe_since(&errors)
     }

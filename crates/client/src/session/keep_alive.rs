@@ -46,7 +46,6 @@ pub(crate) type JoinResult = Result<(meta::Joined, Moment), meta::Error>;
 pub(crate) struct KeepAlive<Holder> {
     holder: Arc<Holder>,
     managers: LeaderClient<Manager>,
-    is_mount: bool,
     session: Arc<Session>,
     /// These connections carry no calls, so a renewal never queues behind a call.
     servers: LeaderClient<Meta>,
@@ -70,15 +69,13 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         session: Arc<Session>,
         endpoint: &Endpoint,
         managers: LeaderClient<Manager>,
-        is_mount: bool,
     ) -> Self {
         let [servers, callers] = [(); 2].map(|()| LeaderClient::new(endpoint, &[]));
-        let client = new_identity(is_mount);
+        let client = session.identity.lock().client;
         let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
         Self {
             holder,
             managers,
-            is_mount,
             session,
             servers,
             callers,
@@ -119,7 +116,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
                 self.holder.end_session(self.session.volume);
-                self.client = new_identity(self.is_mount);
+                self.client = self.session.identity.lock().renew();
                 Step::Join(None)
             }
             _ => {
@@ -152,6 +149,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             let sent = Moment::now();
             Ok((self.send_claims(floor, claims, appends)?, sent))
         })?;
+        self.session.identity.lock().forget_predecessors();
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
@@ -177,6 +175,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 claims: claim_page.to_vec(),
                 appends: append_page.to_vec(),
                 is_last_page: last,
+                predecessors: self.session.identity.lock().predecessors.clone(),
             };
             let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_TIMEOUT)? else {
                 return Err(meta::Error::Invalid);
@@ -242,10 +241,6 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             has_changed
         })
     }
-}
-
-fn new_identity(is_mount: bool) -> ClientId {
-    ClientId(rand::random::<u64>() & !meta::MOUNT_BIT | if is_mount { meta::MOUNT_BIT } else { 0 })
 }
 
 fn page_length(appends: &[PendingAppend]) -> usize {

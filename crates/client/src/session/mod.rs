@@ -6,6 +6,7 @@
 
 pub(crate) mod connect;
 mod discovery;
+mod identity;
 mod keep_alive;
 mod table;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{self, Call, Meta, Operation, Release, Reply, Request, Serial, VolumeId};
 use catena_wire::{Caller, runtime};
+pub(crate) use identity::Identity;
 pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
 use parking_lot::Mutex;
 pub(crate) use table::SessionTable;
@@ -33,6 +35,8 @@ const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
 pub(crate) struct Session {
     pub volume: VolumeId,
+    /// Only the keep-alive thread uses it. It is kept here so that its record outlasts that thread.
+    identity: Mutex<Identity>,
     link: watch::Sender<Link>,
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
     /// dropped.
@@ -81,9 +85,10 @@ impl Drop for Ticket {
 }
 
 impl Session {
-    pub fn new(volume: VolumeId) -> Self {
+    pub fn new(identity: Identity) -> Self {
         Self {
-            volume,
+            volume: identity.volume,
+            identity: Mutex::new(identity),
             link: watch::Sender::new(Link::Searching),
             valid_until: AtomicU64::new(0),
             expired_at: AtomicU64::new(0),

@@ -23,11 +23,11 @@ impl SessionTable {
         self.sessions.lock().get(&volume).cloned()
     }
 
-    /// Creates the volume's session on first use, and calls `start` to run its [`KeepAlive`](super::KeepAlive).
+    /// Calls `start` to create the volume's session on first use.
     pub fn get_or_start(
         &self,
         volume: VolumeId,
-        start: impl FnOnce(Arc<Session>) -> Result<()>,
+        start: impl FnOnce() -> Result<Arc<Session>>,
     ) -> Result<Arc<Session>> {
         let mut sessions = self.sessions.lock();
         if self.is_stopped() {
@@ -36,8 +36,7 @@ impl SessionTable {
         if let Some(session) = sessions.get(&volume) {
             return Ok(session.clone());
         }
-        let session = Arc::new(Session::new(volume));
-        start(session.clone())?;
+        let session = start()?;
         sessions.insert(volume, session.clone());
         Ok(session)
     }

@@ -46,7 +46,7 @@ impl Core {
 
     fn append_durably(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
         // The record must not land if one of this writer's earlier records is lost.
-        let errors = state.errors.clone();
+        let errors = state.errors.counts();
         self.await_appends(inode, state)?;
         state.errors.check_writes_since(&errors)?;
         let append = || {
@@ -117,6 +117,7 @@ impl Core {
                 super::owner::record_dropped_writes(inode, state, error);
             }
         }
+        state.save();
         Ok(())
     }
 }

@@ -56,7 +56,7 @@ impl Core {
         bytes: &[u8],
         may_return_early: bool,
     ) -> Result<u64> {
-        let errors = state.errors.clone();
+        let errors = state.errors.counts();
         let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
         // The record must not land if one of this writer's earlier records has been lost meanwhile.
@@ -111,7 +111,9 @@ impl DirectAppend {
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
-            inode.state.lock().pending_appends.forget(serial..=serial);
+            let mut state = inode.state.lock();
+            state.pending_appends.forget(serial..=serial);
+            state.save();
             inode.changed.notify_all();
         }
         let _ = progress.send(outcome.map(|(_, offset)| Some(offset)));

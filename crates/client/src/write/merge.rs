@@ -95,6 +95,7 @@ impl Core {
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
                 && let Some(merged) = self.read_and_merge(file, state, &range, merge)?
             {
+                state.mark_unsynced()?;
                 for piece in pieces(range) {
                     self.buffer(inode, state, piece, &merged[piece.in_buffer(offset)], &mut credit);
                 }

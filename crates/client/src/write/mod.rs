@@ -42,11 +42,12 @@ pub(crate) use pending_appends::PendingAppends;
 pub(crate) use range_leases::RangeLeases;
 pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
+pub(crate) use shared::in_parallel;
 pub(crate) use streams::Streams;
 pub use zero_copy::ZeroCopyBuffer;
 
 use self::ranges::LeaseRequests;
-use self::resources::MAX_STEP_BYTES;
+use self::resources::{MAX_STEP_BYTES, MIN_BUDGET_BYTES};
 use self::shared::Progress;
 use self::zero_copy::Uncopied;
 use crate::budget::Credit;
@@ -303,7 +304,8 @@ impl Core {
             (_, Some(offset)) => self.attempt_shared(state, write, offset),
             (_, None) => {
                 let may_return_early = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
-                self.append_shared(inode, state, bytes, may_return_early).map(Some)
+                let offset = self.append_shared(inode, state, bytes, may_return_early);
+                offset.and_then(|offset| state.try_save().map(|()| Some(offset)))
             }
         };
         match outcome {
@@ -353,6 +355,7 @@ impl Core {
             return Ok(None);
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
+        state.mark_unsynced()?;
         write.write_options.accepted.inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
@@ -365,6 +368,14 @@ impl Core {
             }
         }
         Ok(Some(offset))
+    }
+
+    /// Keeps write-behind to its minimum for as long as the returned credit is held. The budget is taken a chunk at a
+    /// time, in turn with the writers, so that no write waits for the whole backlog.
+    pub fn withhold_write_budget(self: &Arc<Self>) -> Result<Vec<Credit>> {
+        let budget = &self.writes.write_budget;
+        let chunks = (budget.limit_bytes() - MIN_BUDGET_BYTES) / CHUNK as usize;
+        (0..chunks).map(|_| budget.take(CHUNK as usize, || self.make_room())).collect()
     }
 
     /// Takes the memory to buffer `range` in. Returns `None` if it had to wait, and leaves any credit that it got in

@@ -213,6 +213,7 @@ impl Core {
                     owner.durable_eofs.drain(..outdated);
                     owner.durable_changes = changes;
                 }
+                state.save();
             }
             Err(error) => self.fail_owner(inode, state, epoch, error),
         }
@@ -244,12 +245,14 @@ impl Core {
                         record_dropped_writes(inode, state, error);
                     } else {
                         record_failure(state, error);
+                        state.save();
                     }
                     let release = state.abandoning_release(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
             }
             state.committing_epoch = None;
+            state.save();
         })
         .map(drop)
     }
@@ -280,7 +283,7 @@ impl Core {
         if state.missing_quota(&(size..size)).is_some() {
             return Ok(false);
         }
-        let errors = state.errors.clone();
+        let errors = state.errors.counts();
         state.record_written(size..size);
         self.sync(inode, state)?;
         state.errors.check_writes_since(&errors)?;
@@ -322,6 +325,7 @@ pub(super) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Err
     tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
     record_failure(state, error);
     state.errors.record_dropped_writes();
+    state.save();
 }
 
 fn record_failure(state: &mut State, error: Error) {

@@ -26,6 +26,7 @@ impl Core {
             if let Some(owner) = state.owner.as_mut().filter(|_| holds) {
                 owner.durable_changes = owner.changes;
             }
+            state.save();
             holds
         };
         let outcome =

@@ -173,6 +173,7 @@ impl Core {
         else {
             return Ok(None);
         };
+        state.mark_unsynced()?;
         write.write_options.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
@@ -244,6 +245,7 @@ impl Core {
                 ranges.placed.unbind(indexes.clone());
                 state.layout.overlay(&bound);
                 state.attributes.size = state.attributes.size.max(size);
+                state.save();
             }
         }
         Ok(())

@@ -4,8 +4,8 @@
 //! and the directories on the way to the grafts that it may read. So a path means the same on every host.
 //!
 //! Invariants:
-//! - A guest cannot impersonate a writer, even if it knows the writer's client ID: their IDs differ in the
-//!   top bit.
+//! - A guest cannot impersonate a writer or take over its session, even if it knows the writer's client ID:
+//!   their IDs differ in the top bit.
 //! - A guest cannot take a lock, and cannot keep a recalled lease for longer than two session leases. It is
 //!   not trusted to answer recalls: while an answer is overdue its session is not renewed, and expires like a
 //!   dead host's.
@@ -37,15 +37,14 @@ impl Volume {
     pub fn request_within(&mut self, scope: &Scope, ticket: Ticket, mut request: Request, now: Time) {
         self.now = now;
         let may_write = scope.may_write(self.settings.volume);
-        let client = match &mut request {
-            Request::Join(join) => Some(&mut join.client),
-            Request::Poll(poll) => Some(&mut poll.client),
-            Request::Call(call) => Some(&mut call.client),
-            _ => None,
-        };
-        client
-            .into_iter()
-            .for_each(|client| client.0 = client.0 & !GUEST_BIT | if may_write { 0 } else { GUEST_BIT });
+        let classify =
+            |client: &mut ClientId| client.0 = client.0 & !GUEST_BIT | if may_write { 0 } else { GUEST_BIT };
+        match &mut request {
+            Request::Join(join) => join.predecessors.iter_mut().chain([&mut join.client]).for_each(classify),
+            Request::Poll(poll) => classify(&mut poll.client),
+            Request::Call(call) => classify(&mut call.client),
+            _ => {}
+        }
         match if may_write { Ok(None) } else { self.filter_guest_request(scope, &mut request) } {
             Ok(None) => self.request(ticket, request, now),
             Ok(Some(reply)) => self.reply_when_durable(ticket, Ok(reply)),
@@ -58,6 +57,10 @@ impl Volume {
     fn filter_guest_request(&self, scope: &Scope, request: &mut Request) -> Result<Option<Reply>, Error> {
         let may_read = scope.may_read(self.settings.volume);
         match request {
+            // A successor inherits the wait for its predecessor's claims, and must not prolong that wait.
+            Request::Join(join) if join.predecessors.iter().any(|&client| self.is_late_to_claim(client)) => {
+                Err(Error::Busy)
+            }
             Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
             Request::Poll(poll) => self.check_not_overdue(poll.client),
             Request::Usage | Request::FilesOnChains { .. } if may_read => Ok(()),
@@ -118,9 +121,13 @@ impl Volume {
     fn check_not_overdue(&self, client: ClientId) -> Result<(), Error> {
         let mut recalls =
             self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
-        let is_late = recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
-            || self.sessions.is_unreclaimed(client) && self.ticked - self.began >= LEASE_EXPIRES_AFTER;
+        let is_late =
+            recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT) || self.is_late_to_claim(client);
         if is_late { Err(Error::Busy) } else { Ok(()) }
+    }
+
+    fn is_late_to_claim(&self, client: ClientId) -> bool {
+        self.sessions.is_unreclaimed(client) && self.ticked - self.began >= LEASE_EXPIRES_AFTER
     }
 }
 

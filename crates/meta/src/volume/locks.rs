@@ -97,6 +97,17 @@ impl Volume {
         );
     }
 
+    pub(super) fn move_locks(&mut self, from: ClientId, to: ClientId) {
+        let moved = |held: &HeldLock| HeldLock {
+            client: if held.client == from { to } else { held.client },
+            ..*held
+        };
+        let affected =
+            self.tree.locks.iter().filter(|(_, locks)| locks.iter().any(|held| held.client == from));
+        let changed = affected.map(|(&inode, locks)| (inode, locks.iter().map(moved).collect()));
+        Vec::from_iter(changed).into_iter().for_each(|(inode, locks)| self.set_locks(inode, locks));
+    }
+
     /// The first live lock in the way. An expired session in the way loses all its locks on the inode.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
         self.tree.inode(inode)?;

@@ -7,14 +7,17 @@
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
 //! the others' files.
+//!
+//! A mount whose process has been replaced does not wait for its old session to expire. Its new session *takes
+//! over* the old one, in the same group of changes that opens it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{
-    Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, Notice, POLL_WAIT, Poll, Reply, SESSION_LEASE,
-    Serial,
+    Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
+    SESSION_LEASE, Serial,
 };
 
 use super::access::GUEST_TIMEOUT;
@@ -171,9 +174,13 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, claims, appends, is_last_page } = join;
+        let Join { client, floor, claims, appends, is_last_page, predecessors } = join;
+        if predecessors.len() > MAX_PREDECESSORS || predecessors.contains(&client) {
+            return Err(Error::Invalid);
+        }
         if floor.is_none() && !self.sessions.table.contains_key(&client) {
             self.open_session(client)?;
+            predecessors.into_iter().for_each(|predecessor| self.take_over(predecessor, client));
         }
         let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
         let join_serial = session.floor;
@@ -315,6 +322,23 @@ impl Volume {
         for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
             self.reply_when_durable(ticket, Err(Error::SessionEnded));
         }
+    }
+
+    /// Ends the session of a process that has exited. Its leases end, and the files that it was writing are
+    /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
+    /// the ones that it needs.
+    fn take_over(&mut self, predecessor: ClientId, successor: ClientId) {
+        let Some(session) = self.sessions.get(&predecessor) else { return };
+        for inode in session.held.clone() {
+            self.edit_hold(inode, successor, |_| ());
+        }
+        self.move_locks(predecessor, successor);
+        self.session(successor).joining.get_or_insert_default();
+        // This leader does not know which unlinked files the predecessor had open.
+        if self.sessions.is_unreclaimed(predecessor) {
+            self.sessions.unreclaimed.insert(successor);
+        }
+        self.end_session(predecessor);
     }
 
     fn open_session(&mut self, client: ClientId) -> Result<(), Error> {

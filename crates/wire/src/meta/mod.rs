@@ -75,6 +75,8 @@ pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
 pub const MAX_PAGE_ITEMS: usize = 16_384;
+/// The most [`Join::predecessors`] that meta accepts.
+pub const MAX_PREDECESSORS: usize = 1024;
 
 /// Marks the meta [`Service`].
 pub struct Meta;
@@ -190,6 +192,9 @@ pub struct Join {
     pub appends: Vec<PendingAppend>,
     /// False if another page follows. Polls and calls are refused until the last.
     pub is_last_page: bool,
+    /// For a new session: the sessions of earlier processes of the same mount, which must have exited. Meta ends them,
+    /// moves their holds and locks to this session, and answers [`Error::Rejoin`] to ask for its claims.
+    pub predecessors: Vec<ClientId>,
 }
 
 /// An appended record that meta has [`Ordered`], and that the client does not yet know to be durable.

@@ -121,6 +121,7 @@ impl Session {
             appends: Vec::new(),
             claims: Vec::new(),
             is_last_page: true,
+            predecessors: Vec::new(),
         });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
         let (poller, mut poll) =

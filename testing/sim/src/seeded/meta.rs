@@ -32,8 +32,14 @@ impl Meta {
         let (volume, parent) = (Volume::new(settings, 1, tree, log, Time::default()), settings.volume.root());
         let mut meta =
             Self { inode: parent, volume, joined: Serial::default(), calls: 0, condemned: BTreeSet::new() };
-        let join =
-            Join { client: CLIENT, floor: None, claims: Vec::new(), appends: Vec::new(), is_last_page: true };
+        let join = Join {
+            client: CLIENT,
+            floor: None,
+            claims: Vec::new(),
+            appends: Vec::new(),
+            is_last_page: true,
+            predecessors: Vec::new(),
+        };
         let Reply::Joined(joined) = meta.ask(Request::Join(join)) else {
             panic!("a join is answered in kind")
         };

@@ -25,6 +25,7 @@ impl Rig {
             claims: vec![],
             appends: vec![],
             is_last_page: last,
+            predecessors: Vec::new(),
         }))
         .unwrap()
     }

@@ -19,8 +19,15 @@ fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAp
 
 fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
     let Err(Error::Rejoin { floor }) = rig.call(client, Operation::Release) else { panic!("still joined") };
-    rig.ask(Request::Join(Join { client, floor: Some(floor), claims: vec![], appends, is_last_page: false }))
-        .unwrap();
+    rig.ask(Request::Join(Join {
+        client,
+        floor: Some(floor),
+        claims: vec![],
+        appends,
+        is_last_page: false,
+        predecessors: Vec::new(),
+    }))
+    .unwrap();
     rig.join(client, Some(floor), vec![]);
 }
 

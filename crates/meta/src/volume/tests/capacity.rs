@@ -15,6 +15,7 @@ impl Rig {
             claims: vec![],
             appends: vec![],
             is_last_page: true,
+            predecessors: Vec::new(),
         }))
     }
 

@@ -11,6 +11,7 @@ mod quota;
 mod recovery;
 mod scale;
 mod simulation;
+mod takeovers;
 mod writing;
 
 use std::collections::BTreeMap;
@@ -207,9 +208,14 @@ impl Rig {
     }
 
     fn join(&mut self, client: ClientId, floor: Option<Serial>, claims: Vec<Claim>) -> Joined {
-        let Ok(Reply::Joined(joined)) =
-            self.ask(Request::Join(Join { client, floor, claims, appends: Vec::new(), is_last_page: true }))
-        else {
+        let Ok(Reply::Joined(joined)) = self.ask(Request::Join(Join {
+            client,
+            floor,
+            claims,
+            appends: Vec::new(),
+            is_last_page: true,
+            predecessors: Vec::new(),
+        })) else {
             panic!("{client} cannot join")
         };
         let peer = self.peer(client);

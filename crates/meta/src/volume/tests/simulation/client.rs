@@ -476,6 +476,7 @@ impl Client {
                 claims: self.known.iter().filter_map(claim).collect(),
                 appends: self.kept.values().map(listed).collect(),
                 is_last_page: true,
+                predecessors: Vec::new(),
             }),
         };
         self.outbox.push(Event::Request(self.index, request.clone()));

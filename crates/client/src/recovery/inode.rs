@@ -1,0 +1,133 @@
+//! Saves one inode's unsynced writes, errors and locks, and restores them in a successor.
+//!
+//! A file is *marked* before a write that is not yet durable returns. The mark is removed only when every write is
+//! durable, or in the same atomic change that saves the error for the dropped writes. A save that fails or comes late
+//! therefore leaves the mark, and costs at most a needless error after a crash.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
+
+use catena_recovery::RecoveryTable;
+
+use super::records::{Saved, SavedError, SavedFile, SavedLock, warn_if_unsaved};
+use crate::handle::errors::{ErrorCounts, FileErrors};
+use crate::inode::State;
+use crate::{Error, LockFamily, Result};
+
+/// One inode's records. Most inodes have none.
+pub(crate) struct InodeRecords {
+    table: RecoveryTable,
+    file: Option<Box<Saved<SavedFile>>>,
+    locks: HashMap<SavedLock, Saved<SavedLock>>,
+}
+
+impl InodeRecords {
+    pub fn new(table: RecoveryTable) -> Self {
+        Self { table, file: None, locks: HashMap::new() }
+    }
+
+    fn is_marked(&self) -> bool {
+        self.file.as_ref().is_some_and(|file| file.has_unsynced_writes)
+    }
+
+    /// Whether these errors have been saved. The errors themselves change only together with what is compared here.
+    fn has_errors(&self, errors: &FileErrors) -> bool {
+        let saved = self.file.as_ref().map(|file| (file.error_counts, file.unreported_error.is_some()));
+        saved.unwrap_or_default() == (errors.counts(), errors.has_unreported())
+    }
+}
+
+impl State {
+    /// Call before buffering a write, and keep the state locked until the write is buffered.
+    pub fn mark_unsynced(&mut self) -> Result<()> {
+        self.save_file(true)
+    }
+
+    /// Saves the errors, and whether the file has unsynced writes.
+    pub fn try_save(&mut self) -> Result<()> {
+        // An owner's last commit is in flight, and its writes are no longer in the state.
+        let awaits_commit = self.committing_epoch.is_some() && self.records.is_marked();
+        self.save_file(
+            awaits_commit || !self.pending_appends.is_empty() || self.has_buffered_writes_at_risk(),
+        )
+    }
+
+    /// As [`Self::try_save`], for a change that cannot be refused.
+    pub fn save(&mut self) {
+        warn_if_unsaved(self.try_save());
+    }
+
+    /// As [`Self::try_save`], and saves the locks too. New facts are added before old ones are removed, and a lost lock's
+    /// error is saved before the lock is removed. So a crash in between forgets no lock.
+    pub fn try_save_all(&mut self) -> Result<()> {
+        if !self.records.table.is_kept() {
+            return Ok(());
+        }
+        self.try_save()?;
+        let (inode, InodeRecords { table, locks, .. }) = (self.id, &mut self.records);
+        let current: HashSet<_> = (self.locks.facts())
+            .map(|((family, owner), fact)| SavedLock {
+                inode,
+                is_flock: family == LockFamily::Flock,
+                owner,
+                fact,
+            })
+            .collect();
+        for &lock in &current {
+            if let Entry::Vacant(entry) = locks.entry(lock) {
+                entry.insert(Saved::insert(table, lock)?);
+            }
+        }
+        locks.retain(|lock, _| current.contains(lock));
+        Ok(())
+    }
+
+    /// As [`Self::try_save_all`], for a change that cannot be refused.
+    pub fn save_all(&mut self) {
+        warn_if_unsaved(self.try_save_all());
+    }
+
+    fn save_file(&mut self, has_unsynced_writes: bool) -> Result<()> {
+        let (records, errors) = (&mut self.records, &self.errors);
+        if !records.table.is_kept()
+            || records.is_marked() == has_unsynced_writes && records.has_errors(errors)
+        {
+            return Ok(());
+        }
+        let file = SavedFile {
+            inode: self.id,
+            has_unsynced_writes,
+            error_counts: errors.counts(),
+            latest_error: errors.latest().map(SavedError::from),
+            unreported_error: errors.unreported().map(SavedError::from),
+        };
+        match &mut records.file {
+            _ if !has_unsynced_writes && file.error_counts == ErrorCounts::default() => records.file = None,
+            Some(saved) => saved.update(|old| *old = file)?,
+            None => records.file = Some(Box::new(Saved::insert(&records.table, file)?)),
+        }
+        Ok(())
+    }
+
+    /// Adopts a predecessor's record. A mark becomes the error for dropped writes.
+    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>) {
+        let [latest, unreported] =
+            [&saved.latest_error, &saved.unreported_error].map(|error| error.as_ref().map(Error::from));
+        self.errors = FileErrors::from_parts(saved.error_counts, latest, unreported);
+        if saved.has_unsynced_writes {
+            let error = Error::io("the mount's process died before these writes were durable");
+            tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");
+            self.errors.fail(error);
+            self.errors.record_dropped_writes();
+        }
+        self.records.file = Some(Box::new(saved));
+        self.save();
+    }
+
+    /// Adopts a predecessor's record.
+    pub(super) fn restore_lock(&mut self, saved: Saved<SavedLock>) {
+        let family = if saved.is_flock { LockFamily::Flock } else { LockFamily::Posix };
+        self.locks.restore((family, saved.owner), saved.fact);
+        self.records.locks.insert(*saved, saved);
+    }
+}

@@ -1,0 +1,107 @@
+//! Lets a new process, the *successor*, go on where a client's process died or [handed over](crate::handover).
+//!
+//! Before a call returns, the client saves in the recovery table whatever a successor needs to keep that call's promise:
+//!
+//! | Record | What the successor does with it |
+//! |---|---|
+//! | [`SavedSession`] | Takes over the volume's session, so that nobody waits for the old one to expire. |
+//! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
+//! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
+//! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
+//!
+//! Leases and cached data are not saved. The successor starts with none, and meta fences the files that the predecessor
+//! was writing before it grants a lease on them.
+
+mod inode;
+mod records;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use catena_types::InodeId;
+use catena_wire::meta::{Kind, VolumeId, Want};
+pub(crate) use inode::InodeRecords;
+pub(crate) use records::*;
+
+use crate::client::Core;
+use crate::inode::Inode;
+use crate::locks::PendingUnlocks;
+use crate::session::{Identity, Session};
+use crate::{Client, Error, Handle, OpenOptions, Result};
+
+impl Client {
+    /// Every open handle, with its inode and its `write` and `sync` options. A predecessor may have died before it told
+    /// its caller of a handle, and then the caller must release that handle.
+    pub fn open_handles(&self) -> Vec<(Handle, InodeId, OpenOptions)> {
+        self.core.handles.list()
+    }
+
+    /// Waits until meta has ended the predecessor's session on the inode's volume. A rename or another change that the
+    /// predecessor had sent has then taken effect, or never will.
+    pub fn await_takeover(&self, inode: InodeId) -> Result<()> {
+        self.core.session(VolumeId::of(inode))?.wait_until_valid()
+    }
+
+    /// Call before reporting the failure of a write that was in progress when the predecessor died. Waits until the
+    /// file has been fenced, so that the write cannot land after another host's later write.
+    pub fn fail_interrupted_write(&self, handle: Handle) -> Result<()> {
+        let file = self.core.handles.writable(handle)?;
+        file.record_write_error(&Error::io("the mount's process died during a write"));
+        self.core.lease(&file.inode, &mut file.inode.state.lock(), Want::Read).map_err(Error::for_open_file)
+    }
+}
+
+impl Core {
+    /// Restores what predecessors have left in the recovery table. The sessions start last, because each claims the open
+    /// files and the locks as soon as it joins.
+    pub fn recover(self: &Arc<Self>) -> Result<()> {
+        for saved in Saved::<SavedSession>::inherit(&self.recovery)? {
+            let identity = Identity::succeeding(&self.recovery, saved, self.is_mount);
+            self.sessions.get_or_start(identity.volume, || Ok(Session::new(identity).into()))?;
+        }
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));
+        for saved in Saved::<SavedFile>::inherit(&self.recovery)? {
+            self.restored_inode(saved.inode)?.state.lock().restore_file(saved);
+        }
+        for saved in Saved::inherit(&self.recovery)? {
+            self.restore_handle(saved)?;
+        }
+        self.restore_locks()?;
+        self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
+    }
+
+    /// As [`Self::inode`], but starts no session.
+    fn restored_inode(&self, id: InodeId) -> Result<Arc<Inode>> {
+        let volume = VolumeId::of(id);
+        let new = || Ok(Session::new(Identity::new(&self.recovery, volume, self.is_mount)).into());
+        Ok(self.inodes.get_or_insert(id, &self.sessions.get_or_start(volume, new)?))
+    }
+
+    fn restore_handle(&self, saved: Saved<SavedHandle>) -> Result<()> {
+        let inode = self.restored_inode(saved.inode)?;
+        let mut state = inode.state.lock();
+        state.record_opened(OpenOptions { write: saved.write, ..OpenOptions::default() });
+        state.attributes.kind = if saved.is_directory { Kind::Directory } else { Kind::File };
+        // Nothing relies on the hold until the session is valid, and the join reports it if the inode is gone.
+        state.held = true;
+        drop(state);
+        self.handles.restore(inode, saved);
+        Ok(())
+    }
+
+    fn restore_locks(&self) -> Result<()> {
+        let mut locked = BTreeMap::new();
+        for saved in Saved::<SavedLock>::inherit(&self.recovery)? {
+            let inode = self.restored_inode(saved.inode)?;
+            inode.state.lock().restore_lock(saved);
+            locked.insert(inode.id, inode);
+        }
+        for inode in locked.into_values() {
+            let unlocks = PendingUnlocks::of_predecessor(&inode, |handle| self.handles.get(handle).is_ok());
+            if !unlocks.is_empty() {
+                self.tasks.run(move || unlocks.finish(&inode));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! The client's records in the recovery table.
+//!
+//! The next release and the previous one read these records, which are encoded by position. So never change a type's
+//! fields: add a variant to [`Versioned`] instead.
+
+use std::ops::Deref;
+
+use catena_recovery::{Kind, Record, RecoveryTable};
+use catena_types::{ClientId, InodeId};
+use rustix::io::Errno;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::handle::errors::ErrorCounts;
+use crate::{Error, Result};
+
+/// The sessions on one volume that may have the mount's holds and locks.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedSession {
+    pub volume: u16,
+    /// Oldest first.
+    pub clients: Vec<ClientId>,
+}
+
+/// No handle has had a higher number.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedHandleLimit(pub u64);
+
+/// One open file or directory.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedHandle {
+    pub number: u64,
+    pub inode: InodeId,
+    pub is_directory: bool,
+    pub write: bool,
+    pub sync: bool,
+    pub errors_at_open: ErrorCounts,
+    pub first_write_error: Option<SavedError>,
+    /// Where the listing in progress stops.
+    pub last_cookie: Option<u64>,
+}
+
+/// A file that has unsynced writes or has had errors. Both are in one record, so that writes which are dropped change
+/// from the first to the second atomically.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedFile {
+    pub inode: InodeId,
+    pub has_unsynced_writes: bool,
+    pub error_counts: ErrorCounts,
+    pub latest_error: Option<SavedError>,
+    pub unreported_error: Option<SavedError>,
+}
+
+/// One fact about one lock holder. A file may have more locks than would fit in a single record.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SavedLock {
+    pub inode: InodeId,
+    pub is_flock: bool,
+    pub owner: u64,
+    pub fact: LockFact,
+}
+
+/// What is known of a lock holder.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum LockFact {
+    /// It has requested a lock through the handle, so closing the handle must unlock.
+    Requested { handle: u64 },
+    /// It certainly holds the bytes `start..=end`.
+    Held { handle: u64, start: u64, end: u64 },
+    /// A close has yet to drop its other ranges at meta.
+    Unlocking,
+}
+
+/// An [`Error`], as its number and its message.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedError {
+    errno: i32,
+    message: String,
+}
+
+impl From<&Error> for SavedError {
+    fn from(error: &Error) -> Self {
+        Self { errno: error.errno(), message: error.to_string() }
+    }
+}
+
+impl From<&SavedError> for Error {
+    fn from(saved: &SavedError) -> Self {
+        Self::new(Errno::from_raw_os_error(saved.errno), saved.message.clone())
+    }
+}
+
+/// The value of one kind of record.
+pub(crate) trait Value: Clone + PartialEq + Serialize + DeserializeOwned {
+    const KIND: Kind;
+}
+
+impl Value for SavedSession {
+    const KIND: Kind = Kind(1);
+}
+
+impl Value for SavedHandleLimit {
+    const KIND: Kind = Kind(2);
+}
+
+impl Value for SavedHandle {
+    const KIND: Kind = Kind(3);
+}
+
+impl Value for SavedFile {
+    const KIND: Kind = Kind(4);
+}
+
+impl Value for SavedLock {
+    const KIND: Kind = Kind(5);
+}
+
+#[derive(Serialize, Deserialize)]
+enum Versioned<T> {
+    V1(T),
+}
+
+/// A record in the recovery table, with a copy of its value. Dropping it removes the record.
+pub(crate) struct Saved<T> {
+    value: T,
+    record: Record,
+}
+
+impl<T: Value> Saved<T> {
+    pub fn insert(table: &RecoveryTable, value: T) -> Result<Self> {
+        let bytes = if table.is_kept() { encode(&value) } else { Vec::new() };
+        Ok(Self { record: table.insert(T::KIND, &bytes).map_err(cannot_save)?, value })
+    }
+
+    /// Replaces the record in `slot`, or inserts one if there is none.
+    pub fn set(slot: &mut Option<Self>, table: &RecoveryTable, value: T) -> Result<()> {
+        match slot {
+            Some(saved) => saved.update(|old| *old = value),
+            None => Self::insert(table, value).map(|saved| *slot = Some(saved)),
+        }
+    }
+
+    /// Changes the value atomically. After an error the old value remains.
+    pub fn update(&mut self, edit: impl FnOnce(&mut T)) -> Result<()> {
+        let mut value = self.value.clone();
+        edit(&mut value);
+        if value != self.value {
+            self.record.replace(&encode(&value)).map_err(cannot_save)?;
+            self.value = value;
+        }
+        Ok(())
+    }
+
+    /// Takes the records that predecessors left. If one cannot be read, closes the table, so that every record stays
+    /// there for a release that can read it.
+    pub fn inherit(table: &RecoveryTable) -> Result<Vec<Self>> {
+        let decode = |(record, bytes): (Record, Vec<u8>)| match postcard::from_bytes(&bytes) {
+            Ok(Versioned::V1(value)) => Ok(Self { value, record }),
+            Err(error) => {
+                table.close();
+                let Kind(kind) = T::KIND;
+                Err(Error::io(format!(
+                    "cannot read a recovery record of kind {kind} ({error}); run the release that wrote it"
+                )))
+            }
+        };
+        table.take_inherited(T::KIND).into_iter().map(decode).collect()
+    }
+}
+
+impl<T> Deref for Saved<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&Versioned::V1(value)).expect("plain data can be encoded")
+}
+
+fn cannot_save(error: std::io::Error) -> Error {
+    Error::new(Errno::NOMEM, format!("cannot write to the mount's recovery table: {error}"))
+}
+
+/// For a change that cannot be refused.
+pub(crate) fn warn_if_unsaved(outcome: Result<()>) {
+    if let Err(error) = outcome {
+        tracing::warn!("{error}");
+    }
+}
