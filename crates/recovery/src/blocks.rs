@@ -51,20 +51,19 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    /// Also returns the blocks that are in use.
-    pub fn open(file: OwnedFd) -> io::Result<(Self, Vec<(Header, Block)>)> {
+    /// Calls `adopt` for each block that is in use.
+    pub fn open(file: OwnedFd, mut adopt: impl FnMut(Header, Block)) -> io::Result<Self> {
         let slab_count = rustix::fs::fstat(&file)?.st_size as usize / SLAB_BYTES;
         let mut blocks = Self { file, slabs: Vec::new(), free: Default::default() };
-        let mut used = Vec::new();
         for _ in 0..slab_count {
             for block in blocks.map_next_slab(MIN_BLOCK_BYTES)? {
                 match blocks.header(&block) {
-                    Some(header) => used.push((header, block)),
+                    Some(header) => adopt(header, block),
                     None => blocks.free_list(block.bytes as usize).push(block),
                 }
             }
         }
-        Ok((blocks, used))
+        Ok(blocks)
     }
 
     pub fn write(&mut self, header: Header, value: &[u8]) -> io::Result<Block> {
@@ -88,11 +87,11 @@ impl Blocks {
     pub fn read(&self, block: &Block) -> Vec<u8> {
         let words = self.words(block);
         let length = (words[KIND_AND_LENGTH_WORD].load(Ordering::Relaxed) >> 32) as usize;
-        words[HEADER_WORDS..]
-            .iter()
-            .flat_map(|word| word.load(Ordering::Relaxed).to_ne_bytes())
-            .take(length)
-            .collect()
+        let words = words[HEADER_WORDS..].iter().take(length.div_ceil(8));
+        let mut value =
+            Vec::from_iter(words.map(|word| word.load(Ordering::Relaxed).to_ne_bytes())).into_flattened();
+        value.truncate(length);
+        value
     }
 
     pub fn free(&mut self, block: Block) {

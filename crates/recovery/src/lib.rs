@@ -16,7 +16,7 @@ mod blocks;
 #[cfg(test)]
 mod tests;
 
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::{fmt, io};
@@ -27,8 +27,11 @@ use rustix::fs::MemfdFlags;
 pub use crate::blocks::MAX_VALUE_BYTES;
 use crate::blocks::{Block, Blocks, Header};
 
+/// Threads that take different kinds then seldom wait for the table's lock.
+const RECORDS_PER_BATCH: usize = 256;
+
 /// What a record describes. The numbers are read by the next release, so they never change their meaning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Kind(pub u16);
 
 /// A table of [`Record`]s. Clones refer to the same table. The default table keeps nothing, and suits a client that has
@@ -39,7 +42,7 @@ pub struct RecoveryTable(Option<Arc<Mutex<Table>>>);
 struct Table {
     blocks: Blocks,
     /// The records of earlier processes that nobody has taken yet.
-    inherited: Vec<(Header, Block)>,
+    inherited: BTreeMap<Kind, Vec<(Header, Block)>>,
     latest_version: u64,
     is_closed: bool,
 }
@@ -61,22 +64,20 @@ impl RecoveryTable {
 
     /// Opens the table in `file`, with the records that earlier processes left there.
     pub fn open(file: OwnedFd) -> io::Result<Self> {
-        let (mut blocks, used) = Blocks::open(file)?;
-        let latest_version = used.iter().map(|(header, _)| header.version).max().unwrap_or(0);
-        let mut newest = HashMap::new();
-        for mut found in used {
-            match newest.entry(found.0.record) {
-                Entry::Vacant(entry) => drop(entry.insert(found)),
-                // The writer died between storing a new value and freeing the old one.
-                Entry::Occupied(mut entry) => {
-                    if entry.get().0.version < found.0.version {
-                        found = entry.insert(found);
-                    }
-                    blocks.free(found.1);
-                }
-            }
+        let (mut inherited, mut latest) = (BTreeMap::<Kind, Vec<_>>::new(), None::<Header>);
+        let mut blocks = Blocks::open(file, |header, block| {
+            latest = latest.filter(|latest| latest.version > header.version).or(Some(header));
+            inherited.entry(header.kind).or_default().push((header, block));
+        })?;
+        // The writer may have died between storing its last value and freeing the one that it replaced.
+        if let Some(latest) = latest {
+            let is_replaced = |(header, _): &mut (Header, Block)| {
+                header.record == latest.record && header.version < latest.version
+            };
+            let replaced = inherited.entry(latest.kind).or_default().extract_if(.., is_replaced);
+            replaced.for_each(|(_, block)| blocks.free(block));
         }
-        let inherited = newest.into_values().collect();
+        let latest_version = latest.map_or(0, |latest| latest.version);
         Ok(Self(Some(Arc::new(Mutex::new(Table { blocks, inherited, latest_version, is_closed: false })))))
     }
 
@@ -88,15 +89,27 @@ impl RecoveryTable {
     /// Takes the records of `kind` that earlier processes left, each with its value, in the order of their insertion.
     /// Records that nobody takes stay in the table, so a release passes on the kinds that it does not know.
     pub fn take_inherited(&self, kind: Kind) -> Vec<(Record, Vec<u8>)> {
-        let Some(shared) = &self.0 else { return Vec::new() };
-        let Table { blocks, inherited, .. } = &mut *shared.lock();
-        let mut taken = Vec::from_iter(inherited.extract_if(.., |(header, _)| header.kind == kind));
+        self.drain_inherited(kind).1.collect()
+    }
+
+    /// As [`Self::take_inherited`] for millions of records: returns their number, and reads each value only when its turn
+    /// comes. Records that the iterator has not reached stay in the table for the next process.
+    pub fn drain_inherited(&self, kind: Kind) -> (usize, impl Iterator<Item = (Record, Vec<u8>)> + use<>) {
+        let shared = self.0.clone();
+        let mut taken =
+            shared.as_ref().and_then(|shared| shared.lock().inherited.remove(&kind)).unwrap_or_default();
         taken.sort_by_key(|(header, _)| header.record);
-        let adopt = |(header, block)| {
-            let value = blocks.read(&block);
-            (Record(Some(Stored { table: shared.clone(), header, block })), value)
+        let (count, mut taken) = (taken.len(), taken.into_iter());
+        let next_batch = move || {
+            let shared = shared.as_ref().filter(|_| taken.len() > 0)?;
+            let table = shared.lock();
+            let adopt = |(header, block)| {
+                let value = table.blocks.read(&block);
+                (Record(Some(Stored { table: shared.clone(), header, block })), value)
+            };
+            Some(Vec::from_iter(taken.by_ref().take(RECORDS_PER_BATCH).map(adopt)))
         };
-        taken.into_iter().map(adopt).collect()
+        (count, std::iter::from_fn(next_batch).flatten())
     }
 
     /// Adds a record. Fails if the value is longer than [`MAX_VALUE_BYTES`], or the table cannot grow.
