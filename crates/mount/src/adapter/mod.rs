@@ -24,6 +24,7 @@ use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
 use self::privileges::Unprivileged;
+use self::recovery::Leftovers;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, ReadAheadSetting, Request};
@@ -52,6 +53,7 @@ pub struct Adapter {
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
     records: Records,
+    leftovers: Arc<Leftovers>,
 }
 
 /// The body of a successful reply.
@@ -80,15 +82,15 @@ impl Adapter {
         table: &RecoveryTable,
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
-        let nodes = Arc::new(Nodes::restore(&records)?);
-        let files = Arc::new(Files::restore(device.clone(), nodes.clone(), &records)?);
+        let files = Arc::new(Files::restore(device.clone(), &records)?);
         let (notified, evicting) = (files.clone(), device.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_pages(node))?;
         let adapter = Self {
+            leftovers: Arc::new(Leftovers::new(client.clone(), files.clone())),
             client,
-            nodes,
+            nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
@@ -170,8 +172,10 @@ impl Adapter {
     }
 
     fn forget(&self, node: u64, lookups: u64) {
+        let inode = self.nodes.inode(node);
         self.files.forget(node, lookups);
         self.windows.forget(node);
+        self.leftovers.release_handles(inode);
     }
 
     /// For requests whose answer is always a few bytes.

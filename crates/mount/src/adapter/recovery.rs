@@ -10,8 +10,12 @@
 //! | Watched names | Lost, so a rename or a removal can fail with `ESTALE` | Exact |
 //! | Read-ahead windows | Learned again | Kept |
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
+
+use catena_client::{Client, Handle, InodeId};
+use parking_lot::Mutex;
 
 use super::Adapter;
 use crate::fuse::Device;
@@ -50,33 +54,54 @@ impl Adapter {
     pub(super) fn take_over(&self, device: Arc<Device>) -> anyhow::Result<()> {
         self.baselines.free_all_unless(|inode| self.client.is_open_for_writing(inode));
         self.files.with_pages().into_iter().for_each(|node| self.client.drop_pages(self.nodes.inode(node)));
-        if !self.nodes.is_empty() {
-            let leftovers = Leftovers { device, nodes: self.nodes.clone(), files: self.files.clone() };
-            std::thread::Builder::new().name("leftovers".into()).spawn(move || leftovers.sweep())?;
+        if !self.nodes.is_empty() || !self.leftovers.handles.lock().is_empty() {
+            let leftovers = self.leftovers.clone();
+            std::thread::Builder::new().name("leftovers".into()).spawn(move || leftovers.sweep(&device))?;
         }
         Ok(())
     }
 }
 
-/// What a dead process counted but the kernel does not have: its reply never left, or the kernel's `FORGET` died with
-/// it. Such a node would stay in the table for ever, so each successor asks the kernel which nodes it still has.
-struct Leftovers {
-    device: Arc<Device>,
-    nodes: Arc<Nodes>,
+/// The nodes and handles that a dead process recorded but the kernel does not have: the reply never left, or the
+/// kernel's `FORGET` died with the process. They would stay for ever, so each successor asks the kernel which nodes it
+/// still has. An open file keeps its node, so a handle on an inode that has no node is a leftover.
+pub struct Leftovers {
+    client: Client,
     files: Arc<Files>,
+    nodes: Arc<Nodes>,
+    /// Every inherited handle. Numbers are not reused, so releasing one that the kernel has released does nothing.
+    handles: Mutex<HashMap<InodeId, Vec<Handle>>>,
 }
 
 impl Leftovers {
-    fn sweep(&self) {
+    pub fn new(client: Client, files: Arc<Files>) -> Self {
+        let mut handles = HashMap::<_, Vec<_>>::new();
+        client
+            .open_handles()
+            .into_iter()
+            .for_each(|(handle, inode, _)| handles.entry(inode).or_default().push(handle));
+        Self { client, nodes: files.nodes(), files, handles: Mutex::new(handles) }
+    }
+
+    /// Releases the inherited handles on `inode`, unless the kernel still has it.
+    pub fn release_handles(&self, inode: InodeId) {
+        let mut handles = self.handles.lock();
+        if handles.contains_key(&inode) && !self.nodes.has_any(inode) {
+            let unused = handles.remove(&inode).unwrap_or_default();
+            drop(handles);
+            unused.into_iter().for_each(|handle| drop(self.client.release(handle)));
+        }
+    }
+
+    fn sweep(&self, device: &Device) {
         let settle = || (0..SETTLING_STEPS).for_each(|_| std::thread::sleep(SETTLING_STEP));
         settle();
         let mut absent = self.nodes.inherited();
-        absent.retain(|&node| !self.device.has_node(node));
-        if absent.is_empty() {
-            return;
-        }
+        absent.retain(|&node| !device.has_node(node));
         settle();
-        absent.retain(|&node| !self.device.has_node(node) && self.files.forget_inherited(node));
+        absent.retain(|&node| !device.has_node(node) && self.files.forget_inherited(node));
         tracing::debug!("removed {} nodes that the kernel no longer has", absent.len());
+        let inodes = Vec::from_iter(self.handles.lock().keys().copied());
+        inodes.into_iter().for_each(|inode| self.release_handles(inode));
     }
 }

@@ -83,7 +83,7 @@ impl Device {
         Ok(device)
     }
 
-    #[cfg(fuzzing)]
+    #[cfg(any(test, fuzzing))]
     pub fn null() -> std::io::Result<Self> {
         Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), max_request_pages: wanted_pages() })
     }

@@ -1,5 +1,6 @@
 //! The state that [`files`](super::files) keeps for one FUSE node, and how a successor process gets it.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use catena_client::Attributes;
@@ -120,15 +121,22 @@ struct Resizing {
 
 impl SavedFile {
     /// The first change saves it.
-    pub fn new(state: KernelFile) -> Self {
-        Self { state, resizing: None, saved: Saved::default() }
+    pub fn new(state: KernelFile) -> Box<Self> {
+        Box::new(Self { state, resizing: None, saved: Saved::default() })
     }
 
-    pub fn restore(mut state: KernelFile, saved: Saved, now: Instant) -> Self {
-        state.sizes.abandon_raises();
-        // The time of the last write is not saved.
-        state.written_at = Some(now);
-        Self { state, resizing: None, saved }
+    /// The files that earlier processes saved, by node.
+    pub fn restore_all(records: &Records) -> anyhow::Result<HashMap<u64, Box<Self>>> {
+        let ((count, inherited), now) = (records.inherit_counted::<(u64, KernelFile)>(FILE), Instant::now());
+        let mut files = HashMap::with_capacity(count);
+        for found in inherited {
+            let ((node, mut state), saved) = found?;
+            state.sizes.abandon_raises();
+            // The time of the last write is not saved.
+            state.written_at = Some(now);
+            files.insert(node, Box::new(Self { state, resizing: None, saved }));
+        }
+        Ok(files)
     }
 
     pub fn state(&self) -> &KernelFile {

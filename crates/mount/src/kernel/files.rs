@@ -24,7 +24,7 @@ use rustix::io::Result;
 use super::access::Access;
 use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
-use super::records::{FILE, Records};
+use super::records::Records;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, with_deadline};
@@ -34,7 +34,7 @@ pub struct Files {
     device: Arc<Device>,
     nodes: Arc<Nodes>,
     /// By node. Locked before `nodes`.
-    table: Mutex<HashMap<u64, SavedFile>>,
+    table: Mutex<HashMap<u64, Box<SavedFile>>>,
     records: Records,
     update_forced: Condvar,
     /// The page reads that are being served, each with its node.
@@ -42,14 +42,14 @@ pub struct Files {
 }
 
 impl Files {
-    /// Continues with the files that earlier processes saved.
-    pub fn restore(device: Arc<Device>, nodes: Arc<Nodes>, records: &Records) -> anyhow::Result<Self> {
-        let (inherited, now) = (records.inherit::<(u64, KernelFile)>(FILE), Instant::now());
-        let mut table = HashMap::with_capacity(inherited.len());
-        for found in inherited {
-            let ((node, state), saved) = found?;
-            table.insert(node, SavedFile::restore(state, saved, now));
-        }
+    /// Continues with the files that earlier processes saved, and with their nodes. A million of each take some time
+    /// to restore, so two threads share the work.
+    pub fn restore(device: Arc<Device>, records: &Records) -> anyhow::Result<Self> {
+        let (nodes, table) = std::thread::scope(|scope| {
+            let nodes = std::thread::Builder::new().spawn_scoped(scope, || Nodes::restore(records))?;
+            let table = SavedFile::restore_all(records)?;
+            anyhow::Ok((Arc::new(nodes.join().expect("a panic ends the process")?), table))
+        })?;
         Ok(Self {
             device,
             nodes,
@@ -58,6 +58,10 @@ impl Files {
             update_forced: Condvar::new(),
             page_reads: Mutex::default(),
         })
+    }
+
+    pub fn nodes(&self) -> Arc<Nodes> {
+        self.nodes.clone()
     }
 
     pub fn hand_over(&self) {
@@ -99,7 +103,7 @@ impl Files {
     /// then be repeated. This way, mappings from before and after another host's rename share their pages.
     pub fn transfer_dentry(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
         let files = self.table.lock();
-        let get = |node| files.get(&node).map(SavedFile::state);
+        let get = |node| files.get(&node).map(|file| file.state());
         get(node).filter(|opened| !opened.has_pages)?;
         let is_successor = |node| get(node).is_some_and(|file| file.has_pages && file.is_safe_for(user));
         self.nodes.transfer_dentry(inode, node, is_successor)
@@ -286,7 +290,7 @@ impl Files {
 
     /// Serves and answers a [resizing call](SavedFile): one whose reply can change the kernel's size.
     pub fn resize<T>(&self, node: u64, serve_and_answer: impl FnOnce() -> T) -> T {
-        self.table.lock().entry(node).and_modify(SavedFile::begin_resizing);
+        self.table.lock().entry(node).and_modify(|file| file.begin_resizing());
         let outcome = serve_and_answer();
         self.table.lock().entry(node).and_modify(|file| file.end_resizing(node, &self.records));
         outcome
@@ -357,11 +361,11 @@ impl Files {
         self.update_forced.wait_while(&mut table, |table| {
             table.get(&node).is_some_and(|it| it.state().forced_updates_answered < begun)
         });
-        table.get(&node).map(SavedFile::state).cloned()
+        table.get(&node).map(|file| file.state().clone())
     }
 
     fn get(&self, node: u64) -> Option<KernelFile> {
-        self.table.lock().get(&node).map(SavedFile::state).cloned()
+        self.table.lock().get(&node).map(|file| file.state().clone())
     }
 
     fn change(&self, node: u64, change: impl FnOnce(&mut KernelFile)) {

@@ -13,5 +13,7 @@ pub(crate) mod records;
 mod renamers;
 pub(crate) mod retries;
 pub(crate) mod sizes;
+#[cfg(test)]
+mod tests;
 pub(crate) mod windows;
 pub(crate) mod write_kind;

@@ -184,8 +184,8 @@ impl Table {
 impl Nodes {
     /// Continues with the nodes that earlier processes saved.
     pub fn restore(records: &Records) -> anyhow::Result<Self> {
-        let inherited = records.inherit::<Node>(NODE);
-        let mut table = Table { known: HashMap::with_capacity(inherited.len()), ..Table::default() };
+        let (count, inherited) = records.inherit_counted::<Node>(NODE);
+        let mut table = Table { known: HashMap::with_capacity(count), ..Table::default() };
         for found in inherited {
             let (known, saved) = found?;
             let alias_made_at = (known.node != known.inode.0).then_some(known.node & !ALIAS_BIT);
@@ -198,6 +198,11 @@ impl Nodes {
 
     pub fn is_empty(&self) -> bool {
         self.table.lock().known.is_empty()
+    }
+
+    /// Whether the kernel may have a node for `inode`.
+    pub fn has_any(&self, inode: InodeId) -> bool {
+        self.inode(ROOT_NODE) == inode || self.table.lock().known.contains_key(&inode)
     }
 
     /// The nodes that only earlier processes have returned.

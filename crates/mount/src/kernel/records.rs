@@ -66,12 +66,22 @@ impl Records {
     pub fn inherit<T: DeserializeOwned>(
         &self,
         kind: Kind,
-    ) -> impl ExactSizeIterator<Item = anyhow::Result<(T, Saved)>> + use<T> {
-        self.table.take_inherited(kind).into_iter().map(move |(record, bytes)| {
+    ) -> impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T> {
+        self.inherit_counted(kind).1
+    }
+
+    /// As [`Self::inherit`], with the number of values.
+    pub fn inherit_counted<T: DeserializeOwned>(
+        &self,
+        kind: Kind,
+    ) -> (usize, impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T>) {
+        let (count, inherited) = self.table.drain_inherited(kind);
+        let values = inherited.map(move |(record, bytes)| {
             let Versioned::V1(value) = postcard::from_bytes(&bytes)
                 .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
             Ok((value, Saved(Some(record))))
-        })
+        });
+        (count, values)
     }
 
     /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor.

@@ -1,0 +1,230 @@
+//! What a successor process knows about the kernel.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Instant, UNIX_EPOCH};
+
+use catena_client::{Attributes, InodeId, Kind};
+use catena_recovery::RecoveryTable;
+use rustix::param::page_size;
+
+use super::baselines::{Baselines, merge};
+use super::files::Files;
+use super::nodes::Nodes;
+use super::records::{self, Records};
+use crate::fuse::Device;
+
+const FILE: InodeId = InodeId(7);
+const USER: u32 = 1000;
+
+/// The state of one serving process.
+struct Process {
+    memory: OwnedFd,
+    table: RecoveryTable,
+    nodes: Arc<Nodes>,
+    files: Files,
+    baselines: Arc<Baselines>,
+}
+
+impl Process {
+    fn first() -> Self {
+        Self::start(RecoveryTable::create_file().unwrap())
+    }
+
+    fn start(memory: OwnedFd) -> Self {
+        let table = RecoveryTable::open(memory.try_clone().unwrap()).unwrap();
+        Self::with_table(memory, table)
+    }
+
+    fn with_table(memory: OwnedFd, table: RecoveryTable) -> Self {
+        let records = Records::open(&table).unwrap();
+        let files = Files::restore(Arc::new(Device::null().unwrap()), &records).unwrap();
+        let baselines = Arc::new(Baselines::restore(1 << 20, &records, |_| ()).unwrap());
+        Self { memory, table, nodes: files.nodes(), files, baselines }
+    }
+
+    /// Returns the successor.
+    fn crash(&self) -> Self {
+        self.table.close();
+        Self::start(self.memory.try_clone().unwrap())
+    }
+
+    /// A lookup in the root. Another host has removed any other name of the file.
+    fn look_up(&self, name: &str, attributes: &Attributes) -> u64 {
+        let dentry = self.nodes.dentry(1, name.as_bytes());
+        let verified = self.nodes.verify(attributes.inode, &dentry, |_| false);
+        self.files.select_node(attributes, Instant::now(), USER, &dentry, &verified)
+    }
+
+    fn saved(&self, kind: catena_recovery::Kind) -> Vec<Vec<u8>> {
+        self.table.close();
+        let table = RecoveryTable::open(self.memory.try_clone().unwrap()).unwrap();
+        table.close();
+        table.take_inherited(kind).into_iter().map(|(_, value)| value).collect()
+    }
+}
+
+fn file(size: u64) -> Attributes {
+    Attributes {
+        inode: FILE,
+        kind: Kind::File,
+        size,
+        allocated_bytes: 0,
+        permissions: 0o644,
+        links: 1,
+        uid: 0,
+        gid: 0,
+        device: 0,
+        accessed: UNIX_EPOCH,
+        modified: UNIX_EPOCH,
+        changed: UNIX_EPOCH,
+    }
+}
+
+#[test]
+fn a_crash_between_the_lookups_of_a_rename_does_not_hide_another_hosts_move() {
+    let first = Process::first();
+    let find_directory = |process: &Process, name: &[u8], thread| {
+        process.nodes.select_directory_node(InodeId(8), &process.nodes.dentry(1, name), Some(thread))
+    };
+    let (source, directory) = (first.look_up("a", &file(0)), find_directory(&first, b"c", 1));
+    let second = first.crash();
+    let target = second.look_up("b", &file(0));
+    assert_ne!(target, source);
+    assert_eq!(find_directory(&second, b"d", 2), directory);
+    assert_ne!(find_directory(&second, b"d", 1), directory);
+
+    let third = second.crash();
+    assert_eq!((third.look_up("b", &file(0)), third.nodes.inode(target)), (target, FILE));
+    assert!(![source, target].contains(&third.look_up("e", &file(0))));
+}
+
+#[test]
+fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible() {
+    let first = Process::first();
+    let node = first.look_up("a", &file(10));
+    first.files.resize(node, || first.files.note_write(node, 10..20, false));
+    let second = first.files.resize(node, || {
+        first.files.note_write(node, 20..30, false);
+        first.crash()
+    });
+    let possible =
+        |process: &Process| [5, 10, 20, 30].map(|size| process.files.may_have_had_size(node, size));
+    assert_eq!(possible(&second), [false, false, true, true]);
+    assert!(!second.files.rules_out_append_at(node, 20));
+
+    let third = second.files.resize(node, || {
+        let changed = Attributes { permissions: 0o600, ..file(5) };
+        second.files.note_forced_update(node, &changed);
+        second.crash()
+    });
+    assert_eq!(possible(&third), [true, false, true, true]);
+    assert_ne!(third.look_up("a", &Attributes { permissions: 0o600, ..file(5) }), node);
+}
+
+#[test]
+fn a_crash_merges_earlier_sizes_and_a_handover_keeps_them_apart() {
+    for is_planned in [false, true] {
+        let first = Process::first();
+        (1..100).for_each(|step| assert_eq!(first.look_up("a", &file(step * 10)), FILE.0));
+        if is_planned {
+            first.files.hand_over();
+        }
+        let second = first.crash();
+        assert!((1..100).all(|step| second.files.may_have_had_size(FILE.0, step * 10)));
+        assert_eq!(second.files.may_have_had_size(FILE.0, 15), !is_planned);
+    }
+}
+
+#[test]
+fn a_page_is_written_back_after_a_crash_and_also_merged_after_a_handover() {
+    for is_planned in [false, true] {
+        let first = Process::first();
+        let offset = 31 * page_size() as u64;
+        first.baselines.record(FILE, 7, offset, &[b"....", &vec![0; page_size() - 4][..], b"----"].concat());
+        let _handed_over = is_planned.then(|| first.baselines.hand_over().unwrap());
+        let second = first.crash();
+        let write_back = |offset, page: &[u8], present: &[u8]| {
+            let mut merged = present.to_vec();
+            merge(&second.baselines.of(FILE, 7, offset, 4), page, &mut merged).ok().map(|()| merged)
+        };
+        assert_eq!(write_back(offset, b"a...", b"....").unwrap(), b"a...");
+        let merged = write_back(offset + page_size() as u64, b"a---", b"-b--");
+        assert_eq!(merged, is_planned.then(|| b"ab--".to_vec()));
+    }
+}
+
+#[test]
+fn no_record_outlives_its_node() {
+    let first = Process::first();
+    let [forgotten, _, leaked, used] = ["a", "a", "b", "c"].map(|name| first.look_up(name, &file(0)));
+    first.files.forget(forgotten, 1);
+    let second = first.crash();
+    second.look_up("c", &file(0));
+    assert!(second.files.forget_inherited(leaked) && !second.files.forget_inherited(used));
+    second.files.forget(forgotten, 1);
+    second.files.forget(used, 2);
+    assert!(second.saved(records::NODE).is_empty() && second.saved(records::FILE).is_empty());
+}
+
+#[test]
+fn a_table_that_lacks_a_record_is_refused() {
+    let memory = RecoveryTable::create_file().unwrap();
+    let open = || RecoveryTable::open(memory.try_clone().unwrap()).unwrap();
+    let table = open();
+    let records = Records::open(&table).unwrap();
+    records.save(
+        &mut records::Saved::default(),
+        records::NODE,
+        &vec![0_u8; catena_recovery::MAX_VALUE_BYTES],
+    );
+    assert!(records.check_complete().is_err());
+    table.close();
+    assert!(Records::open(&open()).is_err());
+}
+
+/// If this fails, the next release would misread this one's records. Add a version instead of changing the bytes here.
+#[test]
+fn records_keep_their_layout() {
+    let process = Process::first();
+    process.look_up("a", &file(10));
+    process.look_up("a", &file(20));
+    process.nodes.select_directory_node(InodeId(8), &process.nodes.dentry(1, b"d"), Some(9));
+    assert_eq!(
+        process.saved(records::NODE),
+        [
+            &[0, 7, 7, 2, 1, 1, 1, 1, 97, 1, 1, 0, 0][..],
+            &[0, 8, 8, 1, 1, 1, 1, 1, 100, 1, 2, 0, 1, 1, 100, 1, 1, 9]
+        ]
+    );
+    assert_eq!(
+        process.saved(records::FILE),
+        [[0, 7, 10, 0, 20, 20, 1, 10, 11, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0]]
+    );
+}
+
+/// `cargo test --release -p catena-mount a_million -- --ignored --nocapture`
+#[test]
+#[ignore = "a measurement"]
+fn a_million_files_are_looked_up_and_restored() {
+    let names = Vec::from_iter((0..1_000_000).map(|index| format!("sample-{index:07}.jpg")));
+    let look_up_all = |process: &Process, what| {
+        let began = Instant::now();
+        for (name, inode) in names.iter().zip(1 << 32..) {
+            process.look_up(name, &Attributes { inode: InodeId(inode), ..file(100_000) });
+        }
+        println!("{what}: {:?} each", began.elapsed() / names.len() as u32);
+    };
+    let unsaved = Process::with_table(RecoveryTable::create_file().unwrap(), RecoveryTable::default());
+    let first = Process::first();
+    look_up_all(&unsaved, "first lookup, no table");
+    look_up_all(&first, "first lookup");
+    look_up_all(&unsaved, "next lookup, no table");
+    look_up_all(&first, "next lookup");
+    let began = Instant::now();
+    let second = first.crash();
+    let table_mib = rustix::fs::fstat(&second.memory).unwrap().st_size >> 20;
+    println!("restored in {:?} from a table of {table_mib} MiB", began.elapsed());
+    // Freeing it all takes longer than the measurement.
+    std::mem::forget((unsaved, first, second));
+}
