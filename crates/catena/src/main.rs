@@ -21,6 +21,7 @@ mod supervisor;
 mod terminal;
 mod top;
 mod trust;
+mod upgrade;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -87,6 +88,9 @@ enum Command {
     /// Restore metadata from a backup, after its store is lost
     #[command(subcommand)]
     Restore(backup::restore::Command),
+    /// Show which release each node runs, or finalise an upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Run a storage server, which keeps chunks on this machine's drives
     Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
@@ -202,6 +206,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Trust(options) => trust::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(command) => backup::restore::run(command),
+        Command::Upgrade(command) => upgrade::run(&command),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => {
             warn_before_expiry(&config.store);
@@ -227,13 +232,14 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
 /// formats.
 fn versions() -> String {
     format!(
-        "{}\nprotocol {} with messages {}, drive format {}, manager format {}, meta format {}",
+        "{}\nprotocol {} with messages {}, drive format {}, manager format {}, meta format {}, format levels up to {}",
         env!("CARGO_PKG_VERSION"),
         catena_wire::PROTOCOL_VERSION,
         catena_wire::MESSAGES,
         catena_storage::DRIVE_FORMAT,
         catena_manager::FORMAT,
-        catena_meta::FORMAT
+        catena_meta::FORMAT,
+        catena_types::FormatLevel::NEWEST
     )
 }
 

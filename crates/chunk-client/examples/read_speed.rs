@@ -120,7 +120,10 @@ fn start_cluster(corpus: &Arc<Corpus>, encrypt: bool) -> io::Result<(ChunkClient
 struct OneChain(Chain);
 
 impl Handler<Manager> for OneChain {
-    async fn call(self: Arc<Self>, _peer: Peer, _request: manager::Request) -> manager::Response {
+    async fn call(self: Arc<Self>, _peer: Peer, request: manager::Request) -> manager::Response {
+        if let manager::Request::ReportRelease(_) = request {
+            return manager::Response::FormatLevel(Default::default());
+        }
         manager::Response::Table(manager::Table {
             chain_count: 1,
             chains: vec![manager::PackedChain::new(&self.0)],

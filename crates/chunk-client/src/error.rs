@@ -1,7 +1,7 @@
 //! Why a call failed. A condition that waiting can resolve is retried until the deadline, and is not an error before
 //! then.
 
-use catena_types::{ChainId, ChunkId, Refusal};
+use catena_types::{ChainId, ChunkId, Refusal, ReleaseTooOld};
 
 /// A failed read, write or listing. After a failed write, see [`crate::ChunkClient::write`] for what may have happened.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +23,8 @@ pub enum Error {
     Indeterminate { chunk: ChunkId },
     #[error("cannot get the chain table: {0}")]
     Manager(catena_wire::Error),
+    #[error(transparent)]
+    ReleaseTooOld(#[from] ReleaseTooOld),
 }
 
 impl Error {

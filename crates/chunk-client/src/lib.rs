@@ -23,10 +23,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, Version};
+use catena_types::{Chain, ChainId, ChunkId, Epoch, FormatLevel, InodeId, Operation, Payload, Version};
 use catena_wire::manager::{Manager, Space};
 use catena_wire::meta::RelayedWrite;
 use catena_wire::storage::{Response, Route};
+use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{Endpoint, LanePool, LeaderClient};
 pub use counters::Counters;
 pub use deadline::Deadline;
@@ -66,10 +67,15 @@ struct Shared {
 impl ChunkClient {
     /// Returns at once. The chain table is fetched in the background, and calls wait for it.
     pub fn new(endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
+        Self::reporting_as(Reporter::Client, endpoint, managers)
+    }
+
+    /// As [`Self::new`], for a server that reports its release under its own name.
+    pub fn reporting_as(reporter: Reporter, endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
         let lanes = LanePool::new(endpoint);
         let manager = LeaderClient::new(endpoint, managers);
         Self(Arc::new(Shared {
-            table: Table::follow(manager.clone()),
+            table: Table::follow(manager.clone(), reporter),
             liveness: Liveness::new(lanes.clone(), manager),
             lanes,
             load: Mutex::default(),
@@ -84,7 +90,8 @@ impl ChunkClient {
         }))
     }
 
-    /// Waits until the cluster has formed and its whole table is here. Wrong credentials fail at once.
+    /// Waits until the cluster has formed and its whole table is here. Wrong credentials fail at once, and so does
+    /// a release that is too old for the cluster.
     pub fn wait_for_table(&self, deadline: Deadline<'_>) -> Result<(), Error> {
         self.0.table.wait_until_whole(deadline)
     }
@@ -227,6 +234,16 @@ impl ChunkClient {
     /// The connection to the manager, for callers that have other requests for it.
     pub fn manager(&self) -> &LeaderClient<Manager> {
         self.0.table.manager()
+    }
+
+    /// The cluster's format level as of a few seconds ago, or the first level until the manager has answered.
+    pub fn format_level(&self) -> FormatLevel {
+        self.level_follower().level().unwrap_or_default()
+    }
+
+    /// What reports this process's release to the manager.
+    pub fn level_follower(&self) -> &LevelFollower {
+        self.0.table.level()
     }
 
     /// This client's totals since it started.

@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, ChainId, TargetId};
+use catena_types::{Chain, ChainId, FormatLevel, TargetId};
 use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
+use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{LeaderClient, runtime};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
@@ -111,6 +112,7 @@ pub struct Table {
 
 struct Follower {
     manager: LeaderClient<Manager>,
+    level: LevelFollower,
     view: RwLock<View>,
     refresh: Notify,
     /// Chains that calls are stuck on.
@@ -119,14 +121,25 @@ struct Follower {
 }
 
 impl Table {
-    pub fn follow(manager: LeaderClient<Manager>) -> Self {
+    pub fn follow(manager: LeaderClient<Manager>, reporter: Reporter) -> Self {
         let (view, refresh, wanted, is_wanted) = Default::default();
-        let follower = Arc::new(Follower { manager, view, refresh, wanted, is_wanted });
+        let follower = Arc::new(Follower {
+            manager,
+            level: LevelFollower::new(reporter),
+            view,
+            refresh,
+            wanted,
+            is_wanted,
+        });
         Self { task: runtime().spawn(follower.clone().run()).abort_handle(), follower }
     }
 
     pub fn manager(&self) -> &LeaderClient<Manager> {
         &self.follower.manager
+    }
+
+    pub fn level(&self) -> &LevelFollower {
+        &self.follower.level
     }
 
     pub fn view(&self) -> RwLockReadGuard<'_, View> {
@@ -160,7 +173,9 @@ impl Table {
     }
 
     pub fn wait_until_whole(&self, deadline: Deadline<'_>) -> Result<(), Error> {
-        self.wait_for("the cluster to form", deadline, |view| view.whole.then_some(()))
+        let level = self
+            .wait_for("the cluster to form", deadline, |view| self.level().level().filter(|_| view.whole))?;
+        Ok(FormatLevel::check_known(level).map(drop)?)
     }
 
     pub fn wait_for_chain(&self, id: ChainId, deadline: Deadline<'_>) -> Result<Arc<Chain>, Error> {
@@ -215,6 +230,7 @@ impl Follower {
         tokio::join!(
             self.follow_changes(),
             self.fetch_wanted(),
+            self.level.report_for_ever(&self.manager),
             self.manager.check_in_for_ever(&self.manager)
         );
     }

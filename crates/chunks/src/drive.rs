@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use catena_types::heartbeat::{ChainInventory, Lineage};
 use catena_types::{
-    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, RangeDigest, TargetId, Version,
+    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload, RangeDigest,
+    TargetId, Version,
 };
 
 use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
-use crate::disk::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
+use crate::disk::directory::{CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, LABEL_FILE, Label};
 use crate::disk::faults::FaultyDisk;
 use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
@@ -188,6 +189,17 @@ impl Drive {
     /// Durable on return. An error leaves the drive in use.
     pub fn record_lineage(&self, lineage: Lineage) -> std::io::Result<()> {
         self.engine.directory.record_lineage(lineage)
+    }
+
+    /// What was last given to [`Self::record_format_level`]. The drive may hold the formats of this level.
+    pub fn format_level(&self) -> FormatLevel {
+        self.engine.directory.format_level()
+    }
+
+    /// From its return on, a release that does not know the level refuses to open the drive. An error leaves the drive
+    /// in use.
+    pub fn record_format_level(&self, level: FormatLevel) -> std::io::Result<()> {
+        self.engine.directory.write_sidecar(FORMAT_LEVEL_FILE, &level)
     }
 
     /// What was last given to [`Self::record_chains`], unless it has been damaged since.

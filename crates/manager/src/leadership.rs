@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader, Role};
-use catena_types::Moment;
 use catena_types::heartbeat::Heartbeat;
+use catena_types::{FormatLevel, Moment};
 use catena_wire::manager::Response;
 use parking_lot::Mutex;
 use tracing::{debug, info, warn};
@@ -24,6 +24,7 @@ const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
 pub const FORMAT: u8 = 1;
 const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
+const FORMAT_LEVEL_KEY: &str = "record/format-level";
 pub const CHAINS: &str = "record/chain/";
 
 pub struct Leadership {
@@ -48,6 +49,11 @@ impl Leadership {
         let mut term = self.term.lock();
         let now = Moment::now();
         term.as_mut().filter(|term| term.leader.is_valid(now)).map(|term| act(&mut term.planner, now))
+    }
+
+    /// The handle of the current term, if this manager leads.
+    pub fn leader(&self) -> Option<Leader> {
+        self.term.lock().as_ref().map(|term| term.leader.clone())
     }
 
     /// Answers a heartbeat, or returns `None` unless this manager leads. A server times its lease from before
@@ -90,10 +96,14 @@ impl Leadership {
         let leader = role.campaign(&self.address.to_string()).await;
         let mut records = load(role).await?;
         if !records.iter().any(|record| record.key() == Key::LineageId) {
-            let lineage_id = Record::LineageId(rand::random());
-            let change = Change { key: lineage_id.key(), record: Some(lineage_id.clone()) };
-            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(None) };
-            records.push(lineage_id);
+            let mut first = vec![Record::LineageId(rand::random())];
+            if records.is_empty() && FormatLevel::NEWEST > FormatLevel::FIRST {
+                first.push(Record::FormatLevel(FormatLevel::NEWEST));
+            }
+            let change = |record: &Record| Change { key: record.key(), record: Some(record.clone()) };
+            let batch = encode(&Vec::from_iter(first.iter().map(change)));
+            let Ok(()) = leader.commit(batch).await else { return Ok(None) };
+            records.extend(first);
         }
         Ok(Some((leader, records)))
     }
@@ -137,8 +147,18 @@ async fn check_format(role: &Role) -> anyhow::Result<()> {
             "the chains are stored in manager format {format}, and this release reads only {FORMAT}; nothing was \
              changed, so run the release that wrote it"
         ),
-        _ => Ok(()),
+        _ => check_level(role.get(FORMAT_LEVEL_KEY.as_bytes()).await.as_slice()),
     }
+}
+
+/// Must come before the other records are decoded, because those of a higher level would look damaged.
+fn check_level(stored: &[Vec<u8>]) -> anyhow::Result<()> {
+    for record in stored {
+        if let Ok(Record::FormatLevel(level)) = postcard::from_bytes(record) {
+            level.check_known()?;
+        }
+    }
+    Ok(())
 }
 
 async fn load(role: &Role) -> anyhow::Result<Vec<Record>> {
@@ -161,6 +181,7 @@ fn decode_one(stored: &[u8]) -> postcard::Result<Record> {
 
 /// Decodes the store's records, and checks that they are consistent with each other.
 pub fn decode(stored: &[Vec<u8>]) -> anyhow::Result<Vec<Record>> {
+    check_level(stored)?;
     let records: Vec<Record> = stored.iter().map(|record| decode_one(record)).collect::<Result<_, _>>().context(
         "cannot read a record of the chain table; if a later version of Catena wrote it, run that version",
     )?;
@@ -184,6 +205,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::Chain(id) => format!("{CHAINS}{}", id.0),
             Key::LineageId => format!("{RECORDS}founding"),
             Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
+            Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
         };
         match &change.record {
             Some(record) => batch.put(key, postcard::to_stdvec(record).expect("records can be encoded")),

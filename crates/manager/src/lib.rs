@@ -19,6 +19,7 @@ mod status_poller;
 mod tests;
 mod unreachable;
 
+use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,8 +27,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use catena_monitor::Identity;
-use catena_store::{Location, Store};
+use catena_store::{Location, Role, Store, resign_on_sigterm};
 use catena_wire::manager::Manager;
+use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{Credentials, Endpoint, LeaderClient, Listener, check_in_with_metas};
 
 use crate::leadership::Leadership;
@@ -95,7 +97,7 @@ impl Config {
     }
 }
 
-/// Stands by or leads until the process is stopped.
+/// Stands by or leads until the process is stopped. On SIGTERM a leader hands over to a standby.
 pub fn run(config: Config) -> anyhow::Result<()> {
     // Heartbeats need the planner's lock, so no thread that holds the lock may be left waiting for a CPU.
     catena_wire::prioritise_connections();
@@ -108,7 +110,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let as_user = endpoint.clone().with_source_ip(config.source_ip.or(Some(config.listen.ip())));
         let itself = LeaderClient::new(&as_user, &[listener.address()]);
         tokio::select! {
-            outcome = serve(listener, store, settings, |service| serve_http(&config, &endpoint, service)) => outcome,
+            outcome = serve(listener, store, settings, as_user.clone(), |service| serve_http(&config, &endpoint, service)) => outcome,
             never = check_in_with_metas(&as_user, &itself) => match never {},
         }
     })
@@ -125,11 +127,12 @@ fn serve_http(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> st
     })
 }
 
-/// Runs the manager until the future is dropped.
+/// Runs the manager until SIGTERM, or until the future is dropped. It calls the leader from `endpoint`.
 async fn serve(
     listener: Listener,
     store: Store,
     settings: Settings,
+    endpoint: Endpoint,
     serve_http: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
     let leadership = Arc::new(Leadership::new(listener.address()));
@@ -137,7 +140,27 @@ async fn serve(
     let service = Arc::new(Service::new(leadership.clone(), role.clone()));
     serve_http(service.clone())?;
     let _server = listener.serve::<Manager>(service)?;
+    let lead = async {
+        loop {
+            leadership.hold_one_term(&role, &settings).await?;
+        }
+    };
+    let follower = LevelFollower::new(Reporter::Manager(leadership.address));
+    let leader = LeaderClient::new(&endpoint, &[]);
+    tokio::select! {
+        outcome = resign_on_sigterm(lead, || leadership.leader()) => outcome,
+        too_old = follower.until_too_old() => Err(too_old.into()),
+        never = follower.report_for_ever(&leader) => match never {},
+        never = track_leader(&leadership, &role, &leader) => match never {},
+    }
+}
+
+/// Keeps `leader` pointed at the leading manager. A manager is not told the others' addresses, but the store has it.
+async fn track_leader(leadership: &Leadership, role: &Role, leader: &LeaderClient<Manager>) -> Infallible {
     loop {
-        leadership.hold_one_term(&role, &settings).await?;
+        let other = role.leader_address().filter(|_| leadership.leader().is_none());
+        let address = other.and_then(|address| address.parse().ok());
+        leader.set_addresses(&[address.unwrap_or(leadership.address)]);
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

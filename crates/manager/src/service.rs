@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use catena_types::Moment;
 use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
 use catena_wire::meta::VolumeId;
+use catena_wire::upgrade::Reporter;
 use catena_wire::{Handler, Peer, Role, Scope};
 use parking_lot::Mutex;
 
@@ -61,6 +62,12 @@ impl Handler<Manager> for Service {
             (Request::CheckIn(check_in), _) => {
                 Some(Response::CheckInAck(self.store.check_in(&peer, check_in)))
             }
+            (Request::ReportRelease(report), role)
+                if role == Role::Server || report.reporter == Reporter::Client =>
+            {
+                self.with_planner(|planner, now| planner.report_release(&report, peer.address.ip(), now))
+                    .await
+            }
             (Request::AskToReformat(target), Role::Server) => {
                 self.with_planner(|planner, now| planner.allow_reformat(target, now)).await
             }
@@ -105,6 +112,7 @@ impl Handler<Manager> for Service {
                 Request::Heartbeat(_)
                 | Request::AnnounceMeta(_)
                 | Request::RecordVolume(..)
+                | Request::ReportRelease(_)
                 | Request::AskToReformat(_),
                 _,
             ) => Some(needs("server")),

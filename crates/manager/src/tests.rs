@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use catena_store::{Location, Store};
-use catena_types::TargetId;
 use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::{FormatLevel, Release, TargetId};
 use catena_wire::manager::{Admin, Drives, Manager, MetaServer, Request, Response};
 use catena_wire::{Credentials, Endpoint, LeaderClient, Listener};
 use tokio::task::JoinHandle;
@@ -22,12 +22,12 @@ struct Running {
 
 impl Running {
     fn start(credentials: &Credentials, store: &Store) -> Self {
-        let listener =
-            Listener::bind(&Endpoint::new(credentials.clone()), ([127, 0, 0, 1], 0).into()).unwrap();
+        let endpoint = Endpoint::new(credentials.clone());
+        let listener = Listener::bind(&endpoint, ([127, 0, 0, 1], 0).into()).unwrap();
         let settings = Settings { expect_servers: Some(4), ..Settings::default() };
         Self {
             address: listener.address(),
-            task: tokio::spawn(crate::serve(listener, store.clone(), settings, |_| Ok(()))),
+            task: tokio::spawn(crate::serve(listener, store.clone(), settings, endpoint, |_| Ok(()))),
         }
     }
 
@@ -52,6 +52,9 @@ fn heartbeat(index: u8) -> Heartbeat {
         applied: None,
         delay: Duration::ZERO,
         unusable: Vec::new(),
+        release: Release::this(),
+        format_level: FormatLevel::FIRST,
+        is_stopping: false,
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![TargetReport {

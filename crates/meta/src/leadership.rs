@@ -10,6 +10,7 @@ use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, Meta, Reply, Request, Response};
+use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Handler, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -53,6 +54,26 @@ impl Leadership {
         self.metrics.measure(self.settings.volume, led, encoder);
     }
 
+    /// The handle of the current term, if this server leads.
+    pub fn leader(&self) -> Option<Leader> {
+        self.term.borrow().as_ref().map(|term| term.leader.clone())
+    }
+
+    pub fn level_follower(&self) -> &LevelFollower {
+        self.chunks.level_follower()
+    }
+
+    /// Fails if this release is too old for the cluster. It waits for a manager.
+    async fn report_release(&self, is_loading: bool) -> anyhow::Result<()> {
+        let follower = self.level_follower();
+        follower.set_loading(is_loading);
+        match self.lineage_guard().ask(&follower.request()).await? {
+            manager::Response::FormatLevel(level) => follower.learn(level.check_known()?),
+            other => anyhow::bail!("told of this server's release, the manager answered {other:?}"),
+        }
+        Ok(())
+    }
+
     pub async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
@@ -83,7 +104,10 @@ impl Leadership {
         lineage_guard: &LineageGuard<'_>,
     ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
         let (mut reader, began) = (Reader::default(), Instant::now());
+        // Before the log is read, since the formats of a higher level would look like damage.
+        self.report_release(true).await?;
         let lineage_id = lineage_guard.check(&mut reader).await?;
+        self.report_release(false).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been
         // lost, and a restored manager would not know of it.

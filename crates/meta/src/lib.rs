@@ -31,8 +31,9 @@ use std::sync::Arc;
 use anyhow::ensure;
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Identity;
-use catena_store::{Location, Role, Store};
+use catena_store::{Location, Role, Store, resign_on_sigterm};
 use catena_wire::meta::{Meta, VolumeId};
+use catena_wire::upgrade::Reporter;
 use catena_wire::{Credentials, Endpoint, Listener};
 
 use crate::leadership::Leadership;
@@ -88,12 +89,11 @@ pub struct Config {
     pub monitor: catena_monitor::Config,
 }
 
-/// Stands by or leads until the process is stopped.
+/// Stands by or leads until the process is stopped. On SIGTERM a leader hands over to a standby.
 pub fn run(config: Config) -> anyhow::Result<()> {
     ensure!(!config.listen.ip().is_unspecified(), "--listen needs an address that clients can reach");
     let source_ip = config.source_ip.or(Some(config.listen.ip()));
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?).with_source_ip(source_ip);
-    let chunks = ChunkClient::new(&endpoint, &config.managers);
     let settings = Settings {
         volume: VolumeId(config.volume),
         max_inodes: config.max_files,
@@ -102,6 +102,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;
         let listener = Listener::bind(&endpoint, config.listen)?;
+        let reporter = Reporter::Meta(listener.address(), config.volume.into());
+        let chunks = ChunkClient::reporting_as(reporter, &endpoint, &config.managers);
         let leadership =
             Arc::new(Leadership::new(listener.address(), role(&store, settings.volume), chunks, settings));
         let (measured, credentials) = (leadership.clone(), endpoint.credentials.clone());
@@ -115,8 +117,14 @@ async fn serve(listener: Listener, leadership: Arc<Leadership>) -> anyhow::Resul
     let _server = listener.serve::<Meta>(leadership.clone())?;
     let announcer = tokio::spawn(leadership.clone().announce());
     let _stop = OnDrop(|| announcer.abort());
-    loop {
-        leadership.lead_one_term().await?;
+    let lead = async {
+        loop {
+            leadership.lead_one_term().await?;
+        }
+    };
+    tokio::select! {
+        outcome = resign_on_sigterm(lead, || leadership.leader()) => outcome,
+        too_old = leadership.level_follower().until_too_old() => Err(too_old.into()),
     }
 }
 

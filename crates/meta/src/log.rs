@@ -52,12 +52,14 @@ impl Group {
         self.0.is_empty()
     }
 
-    fn replay(&self, tree: &mut Tree) -> postcard::Result<()> {
+    fn replay(&self, tree: &mut Tree) -> anyhow::Result<()> {
         let mut rest = self.0.as_slice();
         while !rest.is_empty() {
             let change;
-            (change, rest) = postcard::take_from_bytes(rest)?;
+            (change, rest) = postcard::take_from_bytes(rest)
+                .context("the volume's log holds a damaged or unknown change")?;
             tree.apply(change);
+            tree.format_level.check_known()?;
         }
         Ok(())
     }
@@ -200,7 +202,7 @@ impl Reader {
             group.0.extend_from_slice(body);
         }
         if let Some(group) = self.open.take_if(|_| header.closes.is_some()) {
-            group.replay(&mut self.tree).context("the volume's log holds a damaged or unknown change")?;
+            group.replay(&mut self.tree)?;
         }
         if let Some(compaction) = header.closes {
             self.compaction = compaction;

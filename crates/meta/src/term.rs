@@ -32,7 +32,7 @@ const REQUESTS_PER_BATCH: usize = 32;
 
 /// A volume and its leader lease, shared by the tasks and threads of one term.
 pub struct Term {
-    leader: Leader,
+    pub leader: Leader,
     pub chunks: ChunkClient,
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
@@ -253,6 +253,7 @@ impl Term {
                 if self.leader.is_outbid() {
                     volume.postpone_expiry(Moment::now());
                 }
+                volume.raise_format_level(self.chunks.format_level());
                 volume.tick(now());
             });
             sleep(TICK).await;

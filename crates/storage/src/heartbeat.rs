@@ -3,10 +3,11 @@
 //! This thread has connections of its own, and takes no lock that is ever held across disk I/O.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport};
+use catena_types::{FormatLevel, Moment, Release, ReleaseTooOld};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::{HedgedCaller, LeaderClient, check_in_with_metas, lane_bytes_moved, runtime};
 use parking_lot::{Condvar, Mutex};
@@ -23,6 +24,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(15);
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// After SIGTERM the server waits this long at most to be taken out of its chains. A chain that cannot spare it keeps it.
+const LEAVE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Brings the next heartbeat forward.
 #[derive(Default)]
@@ -44,13 +47,27 @@ impl HeartbeatTrigger {
     }
 }
 
+/// Returns `Ok` after SIGTERM, once the server has left its chains or has given up on that.
 pub fn run(server: &Server) -> anyhow::Result<()> {
+    let is_terminated = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(signal_hook::consts::SIGTERM, is_terminated.clone())?;
+    let mut stop_at = None;
     let mut manager = HedgedCaller::<Manager>::new(&server.endpoint, &server.config.managers);
     start_check_ins(server);
     let mut state = HeartbeatState::new(server);
     let mut warning_due = Moment::now() + FIRST_WARNING_AFTER;
     loop {
         let asked = Moment::now();
+        state.heartbeat.is_stopping = is_terminated.load(Relaxed);
+        if state.heartbeat.is_stopping {
+            let (stop_at, has_left) =
+                (*stop_at.get_or_insert(asked + LEAVE_TIMEOUT), !server.is_in_a_chain());
+            if has_left || asked >= stop_at || server.lease_left().is_zero() {
+                tracing::info!(has_left_chains = has_left, "stopping on SIGTERM");
+                return Ok(());
+            }
+            server.heartbeat_trigger.send();
+        }
         let problem = state.beat(&mut manager, asked)?;
         if let Some(reason) = problem.filter(|_| asked >= warning_due) {
             tracing::warn!(%reason, "the manager has not renewed this server's lease");
@@ -92,6 +109,9 @@ impl<'a> HeartbeatState<'a> {
             delay: Duration::ZERO,
             targets: Vec::new(),
             unusable: Vec::new(),
+            release: Release::this(),
+            format_level: FormatLevel::FIRST,
+            is_stopping: false,
             network: NetworkReport::default(),
             probes: Vec::new(),
         };
@@ -115,6 +135,8 @@ impl<'a> HeartbeatState<'a> {
             targets.iter().map(|(number, target)| target.report(*number, with_inventory, with_chains));
         heartbeat.targets = reports.chain(closed).collect();
         heartbeat.unusable = server.bays.unusable();
+        let levels = targets.iter().map(|(_, target)| target.lineage_guard.format_level());
+        heartbeat.format_level = levels.max().unwrap_or_default();
         heartbeat.network = NetworkReport {
             moved_bytes: lane_bytes_moved(),
             late: server.peers.late(),
@@ -152,6 +174,7 @@ impl<'a> HeartbeatState<'a> {
                 *is_rebuilding_table = true;
                 return Ok(Some("the chain table is being restored".into()));
             }
+            Ok(Response::FormatLevel(level)) => return Err(ReleaseTooOld(level).into()),
             Ok(Response::Refused(reason)) => return Ok(Some(reason)),
             Ok(_) => server.heartbeat_trigger.send(),
             Err(error) if error.is_permanent() && !has_served => return Err(error.into()),

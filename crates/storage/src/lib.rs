@@ -125,7 +125,8 @@ fn parse_gib(text: &str) -> anyhow::Result<f64> {
         .context("it must be a number above zero")
 }
 
-/// Serves until the process is killed, which is always safe.
+/// Serves until the process is killed, which is always safe. On SIGTERM it first leaves its chains, so that no call has
+/// to wait for its lease to run out.
 pub fn run(config: Config) -> anyhow::Result<()> {
     catena_wire::prioritise_connections();
     let listen = config.listen;

@@ -62,6 +62,16 @@ impl Server {
         self.bays.targets().into_iter()
     }
 
+    /// Whether any of its replicas is a member or the joiner of its chain.
+    pub fn is_in_a_chain(&self) -> bool {
+        self.targets().any(|(_, target)| {
+            target.replicas().iter().map(|handle| handle.chain()).any(|chain| {
+                chain.has_member(target.id)
+                    || chain.joiner.is_some_and(|joiner| joiner.member.target == target.id)
+            })
+        })
+    }
+
     pub fn lease_left(&self) -> Duration {
         *self.lease_until.lock() - Moment::now()
     }

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use catena_types::Moment;
 use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, watch};
 
-use crate::election::LeaderLease;
+use crate::election::{LeaderLease, SILENCE};
 use crate::{Backend, Batch, embedded, etcd};
 
 /// The term is over, for good. Forget all that was loaded under it, and campaign again.
@@ -166,4 +167,23 @@ impl Leader {
             Backend::Embedded(committer) => committer.resign(),
         }
     }
+}
+
+/// Runs a server's `terms` until they fail or the process gets SIGTERM. It then drops them, so that the server cannot
+/// be elected again, and resigns as the `current` leader, if there is one.
+pub async fn resign_on_sigterm(
+    terms: impl Future<Output = anyhow::Result<()>>,
+    current: impl FnOnce() -> Option<Leader>,
+) -> anyhow::Result<()> {
+    let mut sigterm = signal(SignalKind::terminate())?;
+    let leader = tokio::select! {
+        outcome = terms => return outcome,
+        leader = async { sigterm.recv().await; current() } => leader,
+    };
+    tracing::info!(leads = leader.is_some(), "stopping on SIGTERM");
+    if let Some(leader) = leader {
+        // After this long a standby takes over anyway.
+        let _ = tokio::time::timeout(SILENCE, leader.resign()).await;
+    }
+    Ok(())
 }

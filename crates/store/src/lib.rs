@@ -43,7 +43,7 @@ pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use catena_types::Moment;
 use catena_wire::{CandidateId, CheckIn, CheckInAck, Peer};
 pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
-pub use leader::{Deposed, Leader};
+pub use leader::{Deposed, Leader, resign_on_sigterm};
 pub use location::Location;
 
 use crate::handover::UserKind;

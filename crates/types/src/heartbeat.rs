@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, InodeId, TargetId, Version};
+use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Release, TargetId, Version};
 
 /// How often a storage server reports to the manager.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,6 +48,11 @@ pub struct Heartbeat {
     pub network: NetworkReport,
     /// The progress of the probes that the last grant ordered.
     pub probes: Vec<Probe>,
+    pub release: Release,
+    /// The highest format level that any of its drives has been used at.
+    pub format_level: FormatLevel,
+    /// The server has been told to stop, and asks to be taken out of its chains first.
+    pub is_stopping: bool,
 }
 
 /// A server's bulk traffic, from which the manager detects slow or lossy links.
@@ -316,4 +321,6 @@ pub struct Grant {
     pub discard: Vec<(TargetId, ChainId)>,
     /// The probes to make, each once, by their numbers.
     pub probes: Vec<(u64, ProbeSubject)>,
+    /// The cluster's format level.
+    pub format_level: FormatLevel,
 }

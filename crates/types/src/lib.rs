@@ -12,6 +12,7 @@ mod id;
 mod layout;
 mod memory;
 mod payload;
+mod release;
 pub mod sabotage;
 mod stripe;
 mod time;
@@ -26,6 +27,7 @@ pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId
 pub use layout::{Layout, MAX_FILE_BYTES, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
+pub use release::{Feature, FormatLevel, Release, ReleaseTooOld};
 pub use stripe::Stripe;
 pub use time::Moment;
 

@@ -30,6 +30,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 mod thread_pool;
+pub mod upgrade;
 
 pub use congestion_control::CongestionControl;
 pub use control::{

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
-use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::meta::Usage;
+use crate::upgrade::{ReleaseReport, Releases};
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
 /// How often a meta server announces itself. It also does so at once when it starts to lead.
@@ -58,7 +59,7 @@ impl Elected for Manager {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// A storage server's report, which renews its lease. Servers only. Answered by `Grant`, `NameInUse`, `NotYet` or
-    /// `Refused`.
+    /// `Refused`; or by `FormatLevel` if the server's release is too old for the cluster.
     Heartbeat(Heartbeat),
     /// Asks for the chains that have changed. Answered by `Table`.
     Table {
@@ -95,6 +96,8 @@ pub enum Request {
     Unreachable(ServiceKind, SocketAddr),
     /// These storage servers keep failing the sender's probes. Answered by `Done`.
     UnreachableStorage(Vec<SocketAddr>),
+    /// Says which release the sender runs. Answered by `FormatLevel`, or by `NotYet` until the cluster has formed.
+    ReportRelease(ReleaseReport),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -139,6 +142,8 @@ pub enum Response {
     Chains(Vec<PackedChain>),
     /// Answers [`Request::CheckIn`].
     CheckInAck(CheckInAck),
+    /// The cluster's format level. A node whose release does not know it must stop.
+    FormatLevel(FormatLevel),
 }
 
 /// The kinds of server that elect a leader.
@@ -296,6 +301,8 @@ pub enum Admin {
     Trust(Vec<ChainId>),
     /// Decides what becomes of chains that have lost writes, and ends their alert.
     Resolve(Vec<ChainId>, Resolution),
+    /// Raises the format level to this one, for good. Refused unless every node is known to work at it.
+    Finalise(FormatLevel),
 }
 
 /// What the operator wants of a chain that has lost writes.
@@ -391,6 +398,8 @@ pub struct Status {
     pub faulty_parts: Vec<FaultyPart>,
     /// Sentences for the operator: why the cluster has not formed, why evictions are on hold, and the like.
     pub warnings: Vec<String>,
+    /// The format level, and the release of each node.
+    pub releases: Releases,
 }
 
 impl Status {

@@ -34,7 +34,8 @@ pub struct Options {
     /// List every drive
     #[arg(long)]
     drives: bool,
-    /// First wait until every chain has all its copies and a meta server leads, as after a restart
+    /// First wait until every chain has all its copies, a meta server leads and none is still loading, as after a
+    /// restart
     #[arg(long)]
     wait: bool,
     /// Print only the paths of the files that had data on abandoned chains, one on each line
@@ -86,7 +87,9 @@ fn await_health(cluster: &Cluster) {
         let status = cluster.status();
         step.report(status.as_ref().map_or_else(|error| format!("{error:#}"), progress));
         if !status.is_ok_and(|status| {
-            status.is_fully_replicated() && status.metas.iter().any(|meta| meta.term.is_some())
+            status.is_fully_replicated()
+                && status.metas.iter().any(|meta| meta.term.is_some())
+                && !status.releases.nodes.iter().any(|node| node.up && node.is_loading)
         }) {
             since = Instant::now();
         }

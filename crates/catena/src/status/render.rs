@@ -52,6 +52,10 @@ fn summary(report: &Report) -> String {
         labelled("Traffic", format!("reading {reads}, writing {writes} counting every copy")),
         labelled("Manager", format!("{} leads in term {}", status.leader, status.term)),
         labelled("Meta", metas(status)),
+        labelled(
+            "Format",
+            crate::upgrade::describe(&status.releases).join(&format!("\n{}", labelled("", String::new()))),
+        ),
     ];
     [&key_figures(report)[..], &rest].concat().join("\n")
 }

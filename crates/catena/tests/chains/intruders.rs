@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use catena_chain::{Envelope, Message, Stage};
 use catena_lab::Kind;
 use catena_types::heartbeat::Heartbeat;
-use catena_types::{Chain, ChunkId, ChunkState, Patch, Refusal, Version};
+use catena_types::{Chain, ChunkId, ChunkState, FormatLevel, Patch, Refusal, Release, Version};
 use catena_wire::manager::{self, Admin, Drives, Manager, MetaServer};
 use catena_wire::storage::{Request, Response};
 use catena_wire::{Caller, Credentials, Endpoint, Error, LanePool, Role, Service};
@@ -201,6 +201,9 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         applied: None,
         delay: Duration::ZERO,
         unusable: Vec::new(),
+        release: Release::this(),
+        format_level: FormatLevel::FIRST,
+        is_stopping: false,
         network: Default::default(),
         probes: Vec::new(),
         targets: Vec::new(),

@@ -155,6 +155,7 @@ impl Handler<Manager> for Node {
                 let pack = |id: &ChainId| manager::PackedChain::new(&world.chains[id.0 as usize]);
                 return manager::Response::Chains(ids.iter().map(pack).collect());
             }
+            manager::Request::ReportRelease(_) => return manager::Response::FormatLevel(Default::default()),
             _ => return manager::Response::NotYet,
         };
         let page: Vec<_> = world.published.iter().skip(since as usize).take(8).cloned().collect();

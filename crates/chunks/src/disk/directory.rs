@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::Lineage;
-use catena_types::{ClusterId, TargetId, checksum};
+use catena_types::{ClusterId, FormatLevel, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,8 +31,9 @@ const LINEAGE_FILE: &str = "lineage";
 pub const CHAINS_FILE: &str = "chains";
 pub const LABEL_FILE: &str = "label";
 pub const SCRUB_FILE: &str = "scrub";
+pub const FORMAT_LEVEL_FILE: &str = "format-level";
 /// Small checksummed files beside the log and the index, each of which is replaced whole.
-const SIDECAR_FILES: [&str; 3] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE];
+const SIDECAR_FILES: [&str; 4] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.
@@ -126,8 +127,13 @@ impl Directory {
                 "has drive format {format}, and this release reads only {FORMAT}; nothing was changed, so run \
                  the release that wrote it"
             ))),
-            _ => Ok(()),
+            _ => self.format_level().check_known().map(drop).map_err(|too_old| self.refuse(too_old.to_string())),
         }
+    }
+
+    /// The highest format level that the drive has been used at.
+    pub fn format_level(&self) -> FormatLevel {
+        self.read_sidecar(FORMAT_LEVEL_FILE).unwrap_or_default()
     }
 
     /// Removes the drive's files, lets `fill` make new ones, and only then gives them an identity.

@@ -25,6 +25,7 @@ impl Planner {
             Admin::Trust(chains) => Ok(self.trust(chains)),
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
+            Admin::Finalise(level) => self.finalise(*level),
         };
         outcome.unwrap_or_else(Response::Refused)
     }
@@ -201,7 +202,7 @@ impl Planner {
             Key::Target(id) => {
                 Some(self.fleet.host(*id)).filter(|server| server.dead).map(|server| server.record.id)
             }
-            Key::Chain(_) | Key::LineageId | Key::Volume(_) => None,
+            Key::Chain(_) | Key::LineageId | Key::Volume(_) | Key::FormatLevel => None,
         }));
     }
 }

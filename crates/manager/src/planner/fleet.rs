@@ -14,7 +14,7 @@ use catena_types::heartbeat::{
     low_space_bytes,
 };
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, JoinStage, Moment, TargetId, Version};
+use catena_types::{ChainId, JoinStage, Moment, Release, TargetId, Version};
 use tracing::{info, warn};
 
 use super::leases::{Withheld, with_drift};
@@ -75,6 +75,10 @@ pub(super) struct Server {
     /// No chain counts on an earlier incarnation of it any more.
     pub has_current_memberships: bool,
     pub unusable: Vec<BayInfo>,
+    /// Unknown until its first heartbeat in this term.
+    pub release: Option<Release>,
+    /// The process is about to exit, and should leave its chains before it does.
+    pub is_stopping: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -412,6 +416,8 @@ impl Fleet {
             applied: None,
             has_current_memberships: false,
             unusable: Vec::new(),
+            release: None,
+            is_stopping: false,
         };
         self.servers.insert(server.record.id, server);
     }
@@ -449,7 +455,9 @@ impl Fleet {
                 self.server_mut(target.record.server).targets.remove(&id);
                 self.target_list.retain(|&other| other != id);
             }
-            Key::Chain(_) | Key::LineageId | Key::Volume(_) => unreachable!("{key:?} never goes away"),
+            Key::Chain(_) | Key::LineageId | Key::Volume(_) | Key::FormatLevel => {
+                unreachable!("{key:?} never goes away")
+            }
         }
     }
 

@@ -125,6 +125,7 @@ impl Planner {
                 || chain.is_unreconciled(target.record.id)
                 || self.has_waited_for_reconciliation(chain))
             && !self.is_full_and_replaceable(chain, target)
+            && !self.fleet.servers[&server].is_stopping
             && !chain.protects(target.record.id)
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
             && !chain.members.iter().any(is_partitioned)

@@ -62,7 +62,13 @@ impl Planner {
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
-        self.fleet.server_mut(id).unusable.clone_from(&heartbeat.unusable);
+        let server = self.fleet.server_mut(id);
+        server.unusable.clone_from(&heartbeat.unusable);
+        server.release.get_or_insert_with(|| heartbeat.release.clone());
+        if heartbeat.is_stopping && !std::mem::replace(&mut server.is_stopping, true) {
+            tracing::info!(server = heartbeat.server, "a server is stopping");
+            self.watch_server(id);
+        }
         for report in &heartbeat.targets {
             let Some(target) = self.fleet.targets.get_mut(&report.id) else { continue };
             if (target.record.server, target.record.incarnation) != (id, heartbeat.incarnation)
@@ -151,6 +157,7 @@ impl Planner {
             withheld: withheld.collect(),
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
+            format_level: self.upgrade.level,
         }
     }
 

@@ -30,6 +30,11 @@ impl Planner {
         self.lineages.wrong_store.as_deref()
     }
 
+    /// Stops this manager for good, and returns the reason.
+    pub(super) fn stop_for(&mut self, reason: String) -> String {
+        self.lineages.wrong_store.get_or_insert(reason).clone()
+    }
+
     /// The recorded lineage of a volume. Answers `NotYet` until there are chains, because only then have the
     /// drives validated this store. Otherwise a meta server whose store was lost together with the manager's
     /// would create its volume again, empty.

@@ -162,11 +162,21 @@ impl Planner {
         if staying.iter().any(is_healthy) {
             staying.retain(|membership| !is_full(membership));
         }
+        while let Some(stopping) = self.stopping_among(chain, &staying) {
+            staying.retain(|&membership| membership != stopping);
+        }
         if staying.len() > usize::from(self.settings.copies) {
             let surplus = self.surplus(chain, &staying);
             staying.retain(|membership| membership.target != surplus);
         }
         chain.members.iter().copied().filter(|membership| !staying.contains(membership)).collect()
+    }
+
+    /// A member whose server is about to exit, if the chain still takes writes and has two copies without it. It hands
+    /// its lease back, so the chain need not wait for the lease to run out.
+    fn stopping_among(&self, chain: &ChainRecord, members: &[Membership]) -> Option<Membership> {
+        let can_spare = members.len() > usize::from(chain.min_copies).max(2) && chain.unreconciled.is_empty();
+        members.iter().copied().find(|membership| can_spare && self.fleet.host(membership.target).is_stopping)
     }
 
     /// The worst of these members, if it is faulty and the chain is better off without it.

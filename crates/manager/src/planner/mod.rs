@@ -41,6 +41,7 @@
 //! | `placement` | Creates chains, and chooses the targets for new chains, spares and moves |
 //! | `progress` | Detects drives, links and paths that are up but slow or stalled |
 //! | `admin` | Checks and records operators' orders |
+//! | `upgrade` | Tracks the nodes' releases, and raises the format level |
 //! | `status` | Builds the status, and the pages of the chain table that clients fetch |
 //! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
 //! | `rebuild` | Recreates lost records for `catena restore table` |
@@ -79,6 +80,7 @@ mod status;
 mod table;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,6 +100,7 @@ use self::record::{Intent, ServerId};
 pub use self::standby::StandbyLiveness;
 use self::status::Overview;
 use self::table::Table;
+use self::upgrade::Upgrade;
 
 /// No step adds records to a batch beyond this number, except to finish admitting one server. This bounds a
 /// commit's size, and the time for which planning keeps heartbeats waiting.
@@ -155,6 +158,7 @@ pub struct Planner {
     fleet: Fleet,
     table: Table,
     lineages: Lineages,
+    upgrade: Upgrade,
     /// The revision that this term began with.
     inherited_revision: u64,
     grant_serial: u64,
@@ -229,6 +233,7 @@ impl Planner {
             now,
             table: Table::default(),
             lineages: Lineages::default(),
+            upgrade: Upgrade::new(now),
             inherited_revision: 0,
             grant_serial: 0,
             registrations: BTreeMap::new(),
@@ -273,8 +278,9 @@ impl Planner {
         self
     }
 
-    /// Answers a heartbeat with `Grant`, `NameInUse`, `NotYet`, `NotLeader` or `Refused`. `now` must be read
-    /// after the heartbeat arrived. The granted lease ends no later than a full lease that began at `anchor`.
+    /// Answers a heartbeat with `Grant`, `NameInUse`, `NotYet`, `NotLeader`, `FormatLevel` or `Refused`. `now`
+    /// must be read after the heartbeat arrived. The granted lease ends no later than a full lease that began at
+    /// `anchor`.
     pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment, anchor: Moment) -> Response {
         self.advance(now);
         if let Err(reason) = self.check_lineage(heartbeat) {
@@ -283,7 +289,7 @@ impl Planner {
         if heartbeat.applied.is_some_and(|applied| applied.term > self.term) {
             return Response::NotLeader;
         }
-        match self.identify(heartbeat) {
+        match self.check_release(heartbeat).and_then(|()| self.identify(heartbeat)) {
             Ok(server) => self.renew(server, heartbeat, anchor),
             Err(answer) => answer,
         }
@@ -311,6 +317,7 @@ impl Planner {
         self.admit_registrations(&mut batch);
         self.record_orders(&mut batch);
         self.record_volumes(&mut batch);
+        self.record_format_level(&mut batch);
         self.review_awaited(&mut batch);
         self.review_watched(&mut batch);
         self.grow(&mut batch);
@@ -366,6 +373,7 @@ impl Planner {
             Record::Target(record) => self.fleet.apply_target(record),
             Record::LineageId(lineage_id) => self.lineages.lineage_id = lineage_id,
             Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
+            Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);
@@ -474,6 +482,7 @@ impl Planner {
     /// The periodic tasks that visit every target. They run once a second.
     fn maintain(&mut self, batch: &mut Batch) {
         self.fleet.measure_rates();
+        self.upgrade.forget_silent_nodes(self.now);
         self.update_progress();
         self.record_commit_sequences(batch);
         self.drop_unused_records(batch);

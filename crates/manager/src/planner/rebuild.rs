@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::heartbeat::{Heartbeat, TargetReport};
-use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId};
 
 use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
 
@@ -34,6 +34,8 @@ pub struct TableRebuild {
     chains: BTreeMap<ChainId, Chain>,
     volumes: Vec<Record>,
     era: Era,
+    /// The highest that the backup or any drive has.
+    format_level: FormatLevel,
     heard: BTreeMap<String, Heartbeat>,
 }
 
@@ -51,6 +53,7 @@ impl TableRebuild {
                     rebuild.learn(&chain.chain());
                 }
                 Record::Volume(..) => rebuild.volumes.push(record),
+                Record::FormatLevel(level) => rebuild.format_level = level,
             }
         }
         rebuild
@@ -69,6 +72,7 @@ impl TableRebuild {
             self.era = self.era.max(Era::of_revision(report.lineage.map_or(0, |lineage| lineage.revision)));
         }
         self.era = self.era.max(Era::of_term(heartbeat.applied.map_or(0, |grant| grant.term)));
+        self.format_level = self.format_level.max(heartbeat.format_level);
         self.heard.insert(heartbeat.server.clone(), heartbeat).is_none()
     }
 
@@ -97,6 +101,11 @@ impl TableRebuild {
         if self.reports().all(|report| report.lineage.is_none()) {
             return Err("no drive has served under the chain table of this backup; is it another cluster's?");
         }
+        if self.format_level.check_known().is_err() {
+            return Err(
+                "the drives are at a format level that this release does not know; use the cluster's release",
+            );
+        }
         let era = self.era.next()?;
         self.targets.values_mut().for_each(|target| {
             (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
@@ -107,6 +116,9 @@ impl TableRebuild {
         let targets = self.targets.into_values().map(Record::Target);
         let mut records: Vec<_> =
             servers.chain(targets).chain(chains.into_iter().map(Record::Chain)).collect();
+        records.extend(
+            (self.format_level > FormatLevel::FIRST).then_some(Record::FormatLevel(self.format_level)),
+        );
         records.extend(self.volumes.into_iter().chain([Record::LineageId(self.lineage_id)]));
         Ok((era, records))
     }

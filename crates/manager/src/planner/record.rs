@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::{Lineage, TargetReport};
-use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId, Version};
+use catena_types::{Chain, ChainId, ChainVersion, FormatLevel, JoinStage, Joiner, Member, TargetId, Version};
 use serde::{Deserialize, Serialize};
 
 /// A record to write, or to delete if `record` is `None`.
@@ -22,6 +22,7 @@ pub enum Key {
     Chain(ChainId),
     LineageId,
     Volume(u32),
+    FormatLevel,
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -35,6 +36,8 @@ pub enum Record {
     LineageId(u64),
     /// The latest known lineage of a volume's store.
     Volume(u32, Lineage),
+    /// The cluster's format level. The first level has no record, since releases from before levels cannot read one.
+    FormatLevel(FormatLevel),
 }
 
 impl Record {
@@ -45,6 +48,7 @@ impl Record {
             Self::Chain(chain) => Key::Chain(chain.id),
             Self::LineageId(_) => Key::LineageId,
             Self::Volume(volume, _) => Key::Volume(*volume),
+            Self::FormatLevel(_) => Key::FormatLevel,
         }
     }
 }
@@ -64,7 +68,7 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
                     && chain.is_possible()
                     && chain.targets().all(|target| keys.contains(&Key::Target(target)))
             }
-            Record::Server(_) | Record::LineageId(_) | Record::Volume(..) => true,
+            Record::Server(_) | Record::LineageId(_) | Record::Volume(..) | Record::FormatLevel(_) => true,
         };
         !(fits && keys.insert(record.key()))
     });

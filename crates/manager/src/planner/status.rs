@@ -88,6 +88,7 @@ impl Planner {
                 .collect(),
             faulty_parts: self.faulty_parts().collect(),
             warnings: self.warnings(),
+            releases: self.releases(),
             ..Status::default()
         }
     }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ClientId, InodeId, Layout};
+use catena_types::{ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
 pub use inodes::Inodes;
 use names::Names;
@@ -65,6 +65,8 @@ pub struct Tree {
     pub quota: Quota,
     /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number.
     pub spared_below: u64,
+    /// Says which features the volume may use, and so which changes its log may hold.
+    pub format_level: FormatLevel,
     pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
@@ -125,6 +127,7 @@ impl Tree {
             Change::Proposal { inode, proposal } => set(&mut self.proposals, inode, proposal),
             Change::Quota(quota) => self.quota = quota,
             Change::SparedBelow(number) => self.spared_below = number,
+            Change::FormatLevel(level) => self.format_level = level,
         }
     }
 

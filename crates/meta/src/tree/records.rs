@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ClientId, Epoch, InodeId, Layout};
+use catena_types::{ClientId, Epoch, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -190,4 +190,6 @@ pub enum Change {
     Proposal { inode: InodeId, proposal: Option<Proposal> },
     /// The end of the range lease that begins at the chunk index `start`, and who has it.
     RangeLease { inode: InodeId, start: u64, lease: Option<(u64, ClientId)> },
+    /// The cluster's format level. The first level is never recorded. Each variant below this one needs a level.
+    FormatLevel(FormatLevel),
 }

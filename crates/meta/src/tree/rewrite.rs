@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use catena_types::{ClientId, InodeId, Layout};
+use catena_types::{ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,8 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         Change::Quota(tree.quota),
         Change::SparedBelow(tree.spared_below),
     ];
+    changes
+        .extend((tree.format_level > FormatLevel::FIRST).then_some(Change::FormatLevel(tree.format_level)));
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
     }

@@ -57,7 +57,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
-use catena_types::{Epoch, InodeId, Moment};
+use catena_types::{Epoch, FormatLevel, InodeId, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
@@ -254,6 +254,14 @@ impl Volume {
             }
         }
         self.run();
+    }
+
+    /// Records the cluster's format level in the log, ahead of every change that needs it. A level that this release
+    /// does not know is ignored, since the server is about to stop.
+    pub fn raise_format_level(&mut self, level: FormatLevel) {
+        if level > self.tree.format_level && level.check_known().is_ok() {
+            self.change(Change::FormatLevel(level));
+        }
     }
 
     /// Does the periodic work: expires sessions, removes unlinked inodes and retries waiting calls.

@@ -1,12 +1,12 @@
 //! Records on a drive the revision of the latest chain table that it has served under, and its own chains in that
 //! table. After a restart, the drive can then show a manager that the manager's store is empty or an old copy, and can
-//! help to rebuild a lost table.
+//! help to rebuild a lost table. The drive records the cluster's format level too, so that an older release refuses it.
 
 use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
 use catena_types::heartbeat::{Grant, Lineage};
-use catena_types::{Chain, ChainId, TargetId};
+use catena_types::{Chain, ChainId, FormatLevel, TargetId};
 use parking_lot::Mutex;
 
 use crate::target::involves;
@@ -24,6 +24,8 @@ struct Seen {
     /// Includes chains that the drive has left, while it still has their data.
     chains: BTreeMap<ChainId, Chain>,
     are_chains_recorded: bool,
+    format_level: FormatLevel,
+    recorded_format_level: FormatLevel,
 }
 
 impl LineageGuard {
@@ -32,12 +34,24 @@ impl LineageGuard {
         let is_relevant =
             |chain: &Chain| involves(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
         let chains = drive.chains().into_iter().filter(is_relevant).map(|chain| (chain.id, chain)).collect();
-        let latest = Seen { lineage, chains, are_chains_recorded: true }.into();
+        let format_level = drive.format_level();
+        let latest = Seen {
+            lineage,
+            chains,
+            are_chains_recorded: true,
+            format_level,
+            recorded_format_level: format_level,
+        }
+        .into();
         Self { target: drive.id(), latest, recorded: lineage.into() }
     }
 
     pub fn latest(&self) -> Option<Lineage> {
         self.latest.lock().lineage
+    }
+
+    pub fn format_level(&self) -> FormatLevel {
+        self.latest.lock().format_level
     }
 
     pub fn chains(&self) -> Vec<Chain> {
@@ -50,6 +64,7 @@ impl LineageGuard {
         let mut latest = self.latest.lock();
         if grant.id.table > 0 {
             latest.lineage = Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
+            latest.format_level = latest.format_level.max(grant.format_level);
         }
         for chain in &grant.chains {
             let known = latest.chains.get(&chain.id);
@@ -63,6 +78,7 @@ impl LineageGuard {
     /// Saves what has changed to the drive. After a failure, the next call tries again.
     pub fn record(&self, drive: &Drive) {
         let mut recorded = self.recorded.lock();
+        self.record_format_level(drive);
         let lineage = self.latest().filter(|&latest| Some(latest) != *recorded);
         let has_changes = !std::mem::replace(&mut self.latest.lock().are_chains_recorded, true);
         if has_changes && let Err(error) = drive.record_chains(&self.chains()) {
@@ -73,6 +89,16 @@ impl LineageGuard {
             match drive.record_lineage(lineage) {
                 Ok(()) => *recorded = Some(lineage),
                 Err(error) => tracing::debug!(%error, "cannot record the chain table's revision"),
+            }
+        }
+    }
+
+    fn record_format_level(&self, drive: &Drive) {
+        let Seen { format_level, recorded_format_level, .. } = *self.latest.lock();
+        if format_level > recorded_format_level {
+            match drive.record_format_level(format_level) {
+                Ok(()) => self.latest.lock().recorded_format_level = format_level,
+                Err(error) => tracing::debug!(%error, "cannot record the format level"),
             }
         }
     }

@@ -7,7 +7,7 @@ use catena_chain::{Envelope, Event, Message, TICK};
 use catena_types::heartbeat::{
     Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, ProbeSubject, TargetReport,
 };
-use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
+use catena_types::{Chain, ChainId, FormatLevel, Moment, Refusal, Release, TargetId};
 use catena_wire::manager::Response;
 
 use super::check_ins::CheckIns;
@@ -279,6 +279,9 @@ impl Server {
             applied: memory.applied,
             delay: if world.has_bad_link(node) { BAD_LINK_DELAY } else { Duration::ZERO },
             unusable: Vec::new(),
+            release: Release::this(),
+            format_level: FormatLevel::FIRST,
+            is_stopping: false,
             network,
             probes: memory.probes.values().map(|&(_, probe)| probe).collect(),
             targets: self

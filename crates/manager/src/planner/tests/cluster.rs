@@ -7,7 +7,7 @@ use catena_types::heartbeat::{
     ChainInventory, Grant, HEARTBEAT_INTERVAL, Heartbeat, Lineage, Note, PROBE_BYTES, PROBE_TIMEOUT, Probe,
     ProbeSubject, ReplicaNote, TargetReport,
 };
-use catena_types::{Chain, ChainId, JoinStage, Moment, TargetId, Version};
+use catena_types::{Chain, ChainId, FormatLevel, JoinStage, Moment, Release, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
 
 use super::{ms, seconds};
@@ -135,6 +135,9 @@ impl Cluster {
             applied: None,
             delay: Duration::ZERO,
             unusable: Vec::new(),
+            release: Release::this(),
+            format_level: FormatLevel::FIRST,
+            is_stopping: false,
             network: Default::default(),
             probes: Vec::new(),
             targets: (0..drives).map(|drive_number| self.new_drive(index, drive_number)).collect(),

@@ -394,3 +394,20 @@ fn servers_that_all_return_on_new_addresses_are_admitted() {
     cluster.until(seconds(15), |cluster| (0..3).all(|index| cluster.holds_lease(index)));
     cluster.until_replicated(seconds(10));
 }
+
+#[test]
+fn servers_that_are_stopping_leave_their_chains_at_once_but_only_while_two_copies_stay() {
+    let mut cluster = Cluster::of(4);
+    cluster.nodes[0].heartbeat.is_stopping = true;
+    cluster.until(ms(500), |cluster| cluster.memberships(0) == 0 && cluster.all_take_writes());
+    cluster.nodes[1].heartbeat.is_stopping = true;
+    cluster.run(seconds(2));
+    assert_eq!(cluster.memberships(0), 0, "it must not rejoin before it has restarted");
+    assert!(cluster.memberships(1) > 0 && cluster.all_take_writes());
+
+    for index in [0, 1] {
+        cluster.nodes[index].heartbeat.is_stopping = false;
+        cluster.restart(index);
+    }
+    cluster.until_replicated(seconds(60));
+}

@@ -1,0 +1,94 @@
+//! `catena upgrade`: shows how far an upgrade has come, and finalises it.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use catena_lab::poll;
+use catena_wire::manager::Admin;
+use catena_wire::upgrade::{NodeKind, RELEASE_REPORT_LIFETIME, Releases};
+use serde_json::json;
+
+use crate::cluster::{Address, Cluster};
+use crate::terminal::{Output, Step, plural, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the release that each server and each host runs
+    Status(Options),
+    /// Turn on the new release's stored formats and features. The previous release cannot run afterwards
+    #[command(alias = "finalize")]
+    Finalise(Options),
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(command: &Command) -> Result<()> {
+    match command {
+        Command::Status(options) => list(&options.address.connect()?, options.output),
+        Command::Finalise(options) => finalise(&options.address.connect()?, options.output),
+    }
+}
+
+fn list(cluster: &Cluster, output: Output) -> Result<()> {
+    let releases = cluster.status()?.releases;
+    let rows = releases.nodes.iter().map(|node| {
+        let release = node.release.as_ref().map_or_else(|| "unknown".into(), ToString::to_string);
+        vec![node.kind.to_string(), node.name.clone(), if node.up { "up" } else { "down" }.into(), release]
+    });
+    let nodes = table(&["NODE", "NAME", "STATE", "RELEASE"], &[], rows);
+    output.report(&releases, format!("{}\n\n{nodes}", describe(&releases).join("\n")))
+}
+
+fn finalise(cluster: &Cluster, output: Output) -> Result<()> {
+    let step = Step::begin("Checking every node's release");
+    let releases = settled_releases(cluster)?;
+    let (before, level) = (releases.format_level, releases.newest_level());
+    cluster.order(Admin::Finalise(level))?;
+    step.end();
+    let text = if level == before {
+        format!(
+            "Nothing to finalise: the cluster is at format level {level}, the highest that its servers know."
+        )
+    } else {
+        format!(
+            "The cluster is now at format level {level}. Releases that do not know it can no longer run here."
+        )
+    };
+    output.report(&json!({ "format_level": level, "was": before }), text)
+}
+
+/// The manager lists a client for a few seconds after its last report, so this waits for those that have just been
+/// upgraded to leave the list. It also waits for a new manager to hear from every node.
+fn settled_releases(cluster: &Cluster) -> Result<Releases> {
+    let mut releases = Releases::default();
+    poll(RELEASE_REPORT_LIFETIME + Duration::from_secs(2), || {
+        releases = cluster.status()?.releases;
+        let mut behind = releases.behind(releases.newest_level()).peekable();
+        let may_change = behind.peek().is_some()
+            && behind.all(|node| node.kind == NodeKind::Client || node.release.is_none());
+        Ok(!may_change)
+    })?;
+    Ok(releases)
+}
+
+/// The format level and whether an upgrade is unfinished, followed by a line for each release that is running.
+pub fn describe(releases: &Releases) -> Vec<String> {
+    let (level, newest) = (releases.format_level, releases.newest_level());
+    let state = match releases.behind(newest).count() as u64 {
+        _ if !releases.is_upgrade_unfinished() => String::new(),
+        _ if newest == level => "; UPGRADE UNFINISHED: several releases are running".into(),
+        0 => format!("; UPGRADE UNFINISHED: run `catena upgrade finalise` to reach level {newest}"),
+        behind => format!("; UPGRADE UNFINISHED: level {newest} waits for {}", plural(behind, "node")),
+    };
+    let running = releases.running().into_iter().map(|(release, counts)| {
+        let counts = counts.into_iter().map(|(kind, count)| plural(count, &kind.to_string()));
+        format!("release {release}: {}", Vec::from_iter(counts).join(", "))
+    });
+    [format!("level {level}{state}")].into_iter().chain(running).collect()
+}

@@ -1,0 +1,95 @@
+//! Releases, and the format level that lets two of them share a cluster.
+//!
+//! A cluster has one [`FormatLevel`], which the manager stores. No node writes a format or uses a [`Feature`] of a
+//! higher level, so the previous release can take its place again. The operator raises the level by *finalising* an
+//! upgrade, once every node runs a release that knows the new level.
+//!
+//! To add a stored format, or a feature that the previous release would get wrong:
+//! 1. Raise [`FormatLevel::NEWEST`], unless it has been raised since the last release.
+//! 2. Add a variant to [`Feature`], with that level.
+//! 3. Ask [`FormatLevel::allows`] before each use. Meta asks `Tree::format_level`, a storage server asks
+//!    `Drive::format_level`, and a client asks `ChunkClient::format_level`.
+//!
+//! Invariants:
+//! - A level never falls. A node may learn of a new level seconds late, and then only uses less than it could.
+//! - A store or a drive records a level before it holds anything that needs that level.
+//! - Code that *reads* a format never asks: another node may have learnt of the level first.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The stored formats and features that a cluster may use. Each level includes those below it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FormatLevel(pub u16);
+
+/// Something that stays off until the cluster has reached its [level](Feature::level).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {}
+
+impl Feature {
+    /// The first level that allows the feature.
+    pub const fn level(self) -> FormatLevel {
+        match self {}
+    }
+}
+
+impl FormatLevel {
+    /// The level of a store or a drive that has recorded none.
+    pub const FIRST: Self = Self(1);
+    /// The highest level that this release knows. A new cluster starts at it.
+    pub const NEWEST: Self = Self(1);
+
+    /// Whether a cluster at this level may use `feature`.
+    pub fn allows(self, feature: Feature) -> bool {
+        self >= feature.level()
+    }
+
+    /// Fails if this release cannot work at this level.
+    pub fn check_known(self) -> Result<Self, ReleaseTooOld> {
+        if self <= Self::NEWEST { Ok(self) } else { Err(ReleaseTooOld(self)) }
+    }
+}
+
+impl Default for FormatLevel {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for FormatLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The cluster is at this level, which this release does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster is at format level {0}, and this release ({release}) is too old for it; a finalised upgrade cannot be \
+     rolled back, so install the release that the rest of the cluster runs",
+    release = Release::this()
+)]
+pub struct ReleaseTooOld(pub FormatLevel);
+
+/// The software that a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Release {
+    /// The highest level that it knows.
+    pub newest_level: FormatLevel,
+    /// The version that `catena --version` prints.
+    pub version: String,
+}
+
+impl Release {
+    /// The release of this process.
+    pub fn this() -> Self {
+        Self { newest_level: FormatLevel::NEWEST, version: env!("CARGO_PKG_VERSION").into() }
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}, up to level {}", self.version.escape_debug(), self.newest_level)
+    }
+}
