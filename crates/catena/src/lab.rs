@@ -97,6 +97,14 @@ pub enum Command {
     Add(Place),
     /// Restart every server in turn, waiting after each until the cluster has recovered
     Roll(Place),
+    /// Move a node to another binary as an operator would, and wait until it is back in service
+    Upgrade {
+        #[command(flatten)]
+        subject: Subject,
+        /// The `catena` that the node runs from now on; an older one rolls it back
+        #[arg(long, value_name = "PATH")]
+        binary: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -155,6 +163,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Env(place) => print_environment(&place.open()?),
         Command::Add(place) => say(place.open()?.add()?),
         Command::Roll(place) => roll(&place.open()?),
+        Command::Upgrade { subject, binary } => subject.apply(|lab, node| lab.upgrade(node, &binary)),
     }
 }
 

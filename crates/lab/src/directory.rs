@@ -4,6 +4,7 @@
 //! lab.json        the plan              pid/NODE      a running node's process id
 //! credentials/    one file a role       log/NODE.log  its output, across restarts
 //! mnt/N           the mounts            data/NODE/    all that it stores
+//! bin/NODE        the path of the binary that a node runs, once any node has been upgraded
 //! prometheus.yml  how to scrape every node
 //! run/            the cuts in force, what servers keep in /run, and each process's start time and boot
 //! ```
@@ -95,6 +96,14 @@ impl Directory {
         let path = self.root.join("lab.json");
         replace(&path, &serde_json::to_string_pretty(plan)?)?;
         Ok(File::open(&path)?.sync_all()?)
+    }
+
+    pub(crate) fn binary(&self, node: Node) -> Option<PathBuf> {
+        load(&self.root.join(format!("bin/{node}"))).ok()?
+    }
+
+    pub(crate) fn save_binary(&self, node: Node, binary: &Path) -> Result<()> {
+        replace(&self.root.join(format!("bin/{node}")), &serde_json::to_string(binary)?)
     }
 
     pub(crate) fn cuts(&self) -> Vec<Cut> {

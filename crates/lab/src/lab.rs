@@ -239,7 +239,7 @@ impl Lab {
         }
     }
 
-    fn stop(&self, nodes: &[Node]) -> Result<()> {
+    pub(crate) fn stop(&self, nodes: &[Node]) -> Result<()> {
         let asked = self.signal(nodes, Signal::TERM).and_then(|()| self.signal(nodes, Signal::CONT));
         await_exit(&self.processes(nodes), STOP_TIMEOUT);
         [asked, self.kill_all(nodes), self.unmount(nodes)].into_iter().collect()

@@ -98,7 +98,7 @@ fn server(lab: &Lab, plan: &Plan, node: Node) -> Command {
 }
 
 fn catena(lab: &Lab, node: Node, role: Role) -> Command {
-    let mut command = Command::new(&lab.binary);
+    let mut command = Command::new(lab.binary_of(node));
     // The machine may belong to a real cluster too.
     command.env("CATENA_CONFIG", "/dev/null");
     command.arg(node.kind.name()).arg("--credentials").arg(lab.credentials(role));

@@ -17,6 +17,7 @@ mod plan;
 mod process;
 mod scratch;
 mod sockets;
+mod upgrade;
 mod wait;
 
 use std::time::{Duration, Instant};
