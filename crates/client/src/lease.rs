@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::Moment;
+use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
     VolumeId, Want,
@@ -203,6 +203,10 @@ impl Core {
 }
 
 impl LeaseHolder for Core {
+    fn format_level(&self) -> FormatLevel {
+        self.io.chunks.format_level()
+    }
+
     fn reclaim(
         &self,
         session: &Session,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use catena_types::{ClientId, Moment};
+use catena_types::{ClientId, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
     self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
@@ -38,6 +38,9 @@ pub(crate) trait LeaseHolder {
 
     /// Meta has ended the session, and forgotten all its leases and locks. The volume may even have been restored.
     fn end_session(&self, volume: VolumeId);
+
+    /// The cluster's format level, as last heard.
+    fn format_level(&self) -> FormatLevel;
 }
 
 pub(crate) type JoinResult = Result<(meta::Joined, Moment), meta::Error>;
@@ -91,6 +94,12 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         let check_ins = runtime().spawn(async move { servers.check_in_for_ever(&managers).await });
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
+            // The upgrade was finalised while this client was frozen or cut off. It might misread the new formats.
+            if let Err(too_old) = self.holder.format_level().check_known() {
+                tracing::error!("every call fails from now on: {too_old}");
+                self.session.end(crate::Error::io(too_old.to_string()));
+                break;
+            }
             self.discover();
             let outcome = match step {
                 Step::Join(floor) => self.join(floor),
