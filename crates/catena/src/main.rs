@@ -228,14 +228,14 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
     }
 }
 
-/// The text of `--version`: the protocol that two releases must share to work together, and the stored
+/// The text of `--version`: the protocol versions, which decide whether two releases work together, and the stored
 /// formats.
 fn versions() -> String {
     format!(
-        "{}\nprotocol {} with messages {}, drive format {}, manager format {}, meta format {}, format levels up to {}",
+        "{}\nprotocol {} (oldest supported {}), drive format {}, manager format {}, meta format {}, format levels up to {}",
         env!("CARGO_PKG_VERSION"),
         catena_wire::PROTOCOL_VERSION,
-        catena_wire::MESSAGES,
+        catena_wire::OLDEST_PROTOCOL_VERSION,
         catena_storage::DRIVE_FORMAT,
         catena_manager::FORMAT,
         catena_meta::FORMAT,

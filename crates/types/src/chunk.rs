@@ -49,6 +49,7 @@ pub struct ChunkState {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Overwrite {
     pub base: Version,
+    #[serde(with = "crate::as_pair")]
     pub range: Range<u32>,
 }
 

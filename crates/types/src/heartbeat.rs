@@ -41,6 +41,7 @@ pub struct Heartbeat {
     pub applied: Option<GrantId>,
     /// How long its recent heartbeats took to be answered, the slower ones counting most. They share its link and
     /// its processors with everything else, so this is how late any of its messages may be.
+    #[serde(with = "crate::as_pair")]
     pub delay: Duration,
     pub targets: Vec<TargetReport>,
     /// The drives that the server should have, and cannot use.
@@ -310,6 +311,7 @@ pub struct Grant {
     pub id: GrantId,
     /// The identity of the chain table. See [`Lineage`].
     pub lineage_id: u64,
+    #[serde(with = "crate::as_pair")]
     pub lease: Duration,
     /// Every chain that changed since `Heartbeat::applied` and that names, or used to name, one of the
     /// server's targets. A restarted server gets no grant until each chain that it was a member or the

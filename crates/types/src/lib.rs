@@ -1,6 +1,7 @@
 //! The types that every part of Catena shares: identifiers, chains, chunks, layouts, buffers and the heartbeat's
 //! messages. Nothing here uses the network or a drive.
 
+pub mod as_pair;
 mod buffer;
 mod chain;
 mod chunk;

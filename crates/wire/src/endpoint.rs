@@ -58,6 +58,9 @@ pub struct Peer {
     pub id: CredentialsId,
     /// The volumes that the peer may read and write.
     pub scope: Scope,
+    /// The peer's [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION). It skips fields from later versions, and cannot decode
+    /// variants from them.
+    pub protocol_version: u16,
 }
 
 /// This process's identity and socket options, which apply to every connection that it opens or accepts.

@@ -14,14 +14,20 @@ pub enum Error {
         /// The cause, in words for the operator.
         reason: String,
     },
-    /// The request was handled, but the answer cannot be decoded: the peer's build has other messages under the same
-    /// protocol version.
-    #[error("cannot read the answer from {address} ({reason}); install the same build on both")]
+    /// The request was handled, but the answer cannot be decoded: the peer used a variant that this release
+    /// lacks.
+    #[error("cannot read the answer from {address} ({reason}); upgrade this node to the same release")]
     Unreadable {
         /// The peer's address.
         address: SocketAddr,
         /// The cause, in words for the operator.
         reason: String,
+    },
+    /// The peer does not know this request, and has not handled it.
+    #[error("{address} does not support this request; upgrade it to the same release as this node")]
+    Unsupported {
+        /// The peer's address.
+        address: SocketAddr,
     },
     /// The request was not delivered.
     #[error("cannot reach {address}: {reason}")]
@@ -70,7 +76,13 @@ pub enum Error {
 impl Error {
     /// Whether trying again is pointless until an operator changes something.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Rejected { .. } | Self::Unreadable { .. } | Self::TooLarge { .. })
+        matches!(
+            self,
+            Self::Rejected { .. }
+                | Self::Unreadable { .. }
+                | Self::Unsupported { .. }
+                | Self::TooLarge { .. }
+        )
     }
 }
 
@@ -79,6 +91,7 @@ impl From<Error> for io::Error {
         let kind = match error {
             Error::Rejected { .. } => io::ErrorKind::PermissionDenied,
             Error::Timeout { .. } => io::ErrorKind::TimedOut,
+            Error::Unsupported { .. } => io::ErrorKind::Unsupported,
             Error::TooLarge { .. } => io::ErrorKind::InvalidInput,
             _ => io::ErrorKind::NotConnected,
         };

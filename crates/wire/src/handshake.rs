@@ -1,13 +1,15 @@
 //! The opening of every connection.
 //!
-//! 1. In the clear, each side names its protocol version, its cluster and its messages. No trust rests on this: it
-//!    is there so that a mistake gets a better explanation than a failed signature.
+//! 1. In the clear, each side names its protocol version and its cluster. No trust rests on this: it is there so that
+//!    a mistake gets a better explanation than a failed signature. Every release must keep this layout.
 //! 2. Mutual TLS. The listener must hold the cluster's server credentials.
-//! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Acceptance`].
+//! 3. Inside TLS, the dialer says [`Hello`], and the listener gives its [`Acceptance`]. Both repeat their versions, now
+//!    that nobody in between can change them.
 //!
-//! The dialer is silent from its purpose until the acceptance, and the listener from the acceptance until the
+//! The dialer is silent from its hello until the acceptance, and the listener from the acceptance until the
 //! first request. So no byte is in flight when a lane drops to plain TCP.
 
+use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
@@ -21,20 +23,23 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::encoding::{decode, encode};
 use crate::error::malformed;
-use crate::{Claims, Endpoint, Error, Peer, RENEW};
+use crate::{Claims, Endpoint, Error, PROTOCOL_VERSION, Peer, RENEW, check_protocol_version};
 
-/// Raised by any change to the framing, or to what a message means. Two nodes connect only if their versions are equal.
-pub const PROTOCOL_VERSION: u16 = 5;
-/// A fingerprint of the declarations of all messages, computed by `build.rs`. Two nodes connect only if their
-/// fingerprints are equal.
-pub const MESSAGES: &str = env!("CATENA_MESSAGES");
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+/// The dialer's first message inside TLS.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    protocol_version: u16,
+    purpose: Purpose,
+}
 
 /// What the dialer wants the connection for.
 #[derive(Serialize, Deserialize)]
@@ -51,9 +56,25 @@ pub(crate) enum Purpose {
     },
 }
 
-/// Whether the connection stays encrypted and the listener's extra addresses, or why the connection is refused.
-type Acceptance = Result<(bool, Vec<IpAddr>), String>;
-/// This many IPv6 addresses fit in an [`Acceptance`].
+/// The listener's answer to [`Hello`].
+#[derive(Serialize, Deserialize)]
+pub struct Acceptance {
+    protocol_version: u16,
+    /// The text says why the connection is refused.
+    terms: Result<Terms, String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Terms {
+    /// TLS stays on after the handshake.
+    encrypted: bool,
+    /// The listener's [`Endpoint::extra_ips`].
+    extra_ips: Vec<IpAddr>,
+}
+
+/// The largest [`Hello`] or [`Acceptance`].
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+/// The most addresses that a server may have besides its main one.
 pub(crate) const MAX_EXTRA_IPS: usize = 7;
 
 pub(crate) struct Established {
@@ -83,9 +104,10 @@ pub(crate) async fn dial(
         expect_greeting(&mut socket, credentials.cluster()).await?;
         let connector = TlsConnector::from(credentials.keys().dialing.clone());
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
-        send(&mut stream, &purpose).await?;
-        let (encrypted, extra_ips) = receive::<Acceptance>(&mut stream).await?.map_err(malformed)?;
-        Ok(Established { peer: identify(&stream, address)?, stream, encrypted, extra_ips })
+        send(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, purpose }).await?;
+        let Acceptance { protocol_version, terms } = receive(&mut stream).await?;
+        let Terms { encrypted, extra_ips } = terms.map_err(malformed)?;
+        Ok(Established { peer: identify(&stream, address, protocol_version)?, stream, encrypted, extra_ips })
     };
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
@@ -114,18 +136,27 @@ fn explain(error: &io::Error, address: SocketAddr) -> Error {
 /// Logs an error that retrying cannot cure, at a limited rate. A running node retries after a rejection as it does in
 /// an outage, and would otherwise stall with no explanation.
 pub(crate) fn warn_if_permanent(error: &Error) {
-    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
-    let mut last = LAST.lock();
-    if error.is_permanent() && last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
-        *last = Some(Instant::now());
-        tracing::warn!("{error}");
+    if error.is_permanent() {
+        warn_at_intervals(error);
     }
 }
 
-fn identify(stream: &Stream, address: SocketAddr) -> io::Result<Peer> {
+/// Logs a warning, unless this function has logged one recently.
+pub(crate) fn warn_at_intervals(warning: &dyn Display) {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
+        *last = Some(Instant::now());
+        tracing::warn!("{warning}");
+    }
+}
+
+fn identify(stream: &Stream, address: SocketAddr, protocol_version: u16) -> io::Result<Peer> {
+    check_protocol_version(protocol_version)?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let claims = certificate.ok_or("it has no certificate").and_then(Claims::of).map_err(malformed)?;
-    Ok(Peer { role: claims.role, address, expiry: claims.expiry, id: claims.id, scope: claims.scope })
+    let Claims { role, expiry, id, scope, .. } = claims;
+    Ok(Peer { role, address, expiry, id, scope, protocol_version })
 }
 
 pub(crate) async fn accept(
@@ -139,29 +170,31 @@ pub(crate) async fn accept(
     expect_greeting(&mut socket, credentials.cluster()).await?;
     let mut stream =
         Stream::from(TlsAcceptor::from(credentials.keys().accepting.clone()).accept(socket).await?);
-    let peer = identify(&stream, address)?;
+    let Hello { protocol_version, purpose } = receive(&mut stream).await?;
+    let peer = identify(&stream, address, protocol_version)?;
 
-    let purpose = receive(&mut stream).await?;
-    let acceptance: Acceptance = match &purpose {
+    let terms = match &purpose {
         _ if !credentials.accepts(&peer) => {
             Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
         }
-        Purpose::Control { service } if service == offer.service => Ok((true, Vec::new())),
+        Purpose::Control { service } if service == offer.service => {
+            Ok(Terms { encrypted: true, extra_ips: Vec::new() })
+        }
         Purpose::Lane { encrypt } if offer.lanes => {
-            Ok((*encrypt || endpoint.encrypt_bulk, endpoint.extra_ips.clone()))
+            Ok(Terms { encrypted: *encrypt || endpoint.encrypt_bulk, extra_ips: endpoint.extra_ips.clone() })
         }
         _ => Err(format!(
             "that is the address of a {} server; check the addresses that were configured",
             offer.service
         )),
     };
-    send(&mut stream, &acceptance).await?;
-    let (encrypted, extra_ips) = acceptance.map_err(malformed)?;
+    send(&mut stream, &Acceptance { protocol_version: PROTOCOL_VERSION, terms: terms.clone() }).await?;
+    let Terms { encrypted, extra_ips } = terms.map_err(malformed)?;
     Ok((Established { stream, encrypted, peer, extra_ips }, purpose))
 }
 
 pub(crate) fn greeting(cluster: ClusterId) -> Vec<u8> {
-    [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes(), MESSAGES.as_bytes()].concat()
+    [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes()].concat()
 }
 
 pub(crate) async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
@@ -171,36 +204,28 @@ pub(crate) async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> 
         .strip_prefix(MAGIC)
         .ok_or_else(|| malformed("it is not a Catena node; check the address and the port"))?;
     let (version, theirs) = (rest.read_u16().await?, ClusterId(rest.read_u64().await?));
-    if version != PROTOCOL_VERSION {
-        return Err(malformed(format!(
-            "it speaks protocol version {version} and this build speaks {PROTOCOL_VERSION}; install the same release on both"
-        )));
-    }
+    check_protocol_version(version)?;
     if theirs != ours {
         return Err(malformed(format!(
             "it belongs to cluster {theirs}, but these credentials are for cluster {ours}; check the address and the credentials"
-        )));
-    }
-    let mut messages = [0; MESSAGES.len()];
-    socket.read_exact(&mut messages).await?;
-    if messages != MESSAGES.as_bytes() {
-        return Err(malformed(format!(
-            "it was built with messages {} and this build has {MESSAGES}; install the same release on both",
-            messages.escape_ascii()
         )));
     }
     Ok(())
 }
 
 async fn send(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
-    let body = postcard::to_stdvec(message).map_err(malformed)?;
-    let length = u8::try_from(body.len()).map_err(malformed)?;
-    stream.write_all(&[&[length], &body[..]].concat()).await?;
+    let body = encode(message);
+    let length = u16::try_from(body.len()).map_err(malformed)?;
+    stream.write_all(&[&length.to_be_bytes(), &body[..]].concat()).await?;
     stream.flush().await
 }
 
 async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
-    let mut body = vec![0; stream.read_u8().await?.into()];
+    let bytes = stream.read_u16().await?.into();
+    if bytes > MAX_MESSAGE_BYTES {
+        return Err(malformed(Error::TooLarge { bytes, limit: MAX_MESSAGE_BYTES }));
+    }
+    let mut body = vec![0; bytes];
     stream.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).map_err(malformed)
+    decode(&body).map_err(malformed)
 }

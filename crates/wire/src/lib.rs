@@ -8,12 +8,15 @@
 //!   and [`LaneHandler`].
 //!
 //! The two never share a socket, so a commit or a heartbeat cannot wait behind a chunk.
+//!
+//! Each release talks to the one before it: see [`encoding`] and [`PROTOCOL_VERSION`].
 
 #![warn(missing_docs)]
 
 mod congestion_control;
 mod control;
 mod credentials;
+pub mod encoding;
 mod endpoint;
 mod error;
 mod fork;
@@ -26,6 +29,7 @@ mod listener;
 pub mod manager;
 pub mod meta;
 mod priority;
+mod protocol;
 pub mod storage;
 #[cfg(test)]
 mod tests;
@@ -45,8 +49,9 @@ pub use credentials::{
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
 pub use fork::{close_at_fork, close_inherited_sockets};
-pub use handshake::{MESSAGES, PROTOCOL_VERSION};
+pub use handshake::{Acceptance, Hello};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};
 pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};
+pub use protocol::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 pub use thread_pool::{ThreadPool, spawn_at_default_priority};

@@ -32,7 +32,7 @@ pub struct Manager;
 
 impl Service for Manager {
     const NAME: &'static str = "manager";
-    const MAX_FRAME_BYTES: usize = 16 << 20;
+    const MAX_FRAME_BYTES: usize = 32 << 20;
 
     type Request = Request;
     type Response = Response;
@@ -211,7 +211,8 @@ impl fmt::Display for Unreachable {
     }
 }
 
-/// A chain, encoded once. The manager sends each to thousands of clients, who keep it as it comes.
+/// A chain, encoded once. The manager sends each to thousands of clients, who keep it as it comes. It has
+/// the form in which drives store a chain, which is two fifths smaller than the [encoding](crate::encoding) of messages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedChain(Bytes);
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Deadline};
 use catena_types::{Chain, ChainId, Operation, block_pieces};
+use catena_wire::encoding::encode;
 use catena_wire::fuzzing::{Depth, connect};
 use catena_wire::{manager, meta, runtime, storage};
 use serde::{Deserialize, Serialize};
@@ -70,7 +71,7 @@ pub fn run(input: &[u8]) {
 }
 
 fn frame(request: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(request).unwrap();
+    let body = encode(request);
     [&(body.len() as u32).to_le_bytes()[..], &[0; 9], &body].concat()
 }
 
@@ -83,6 +84,6 @@ fn on_lane(mut request: storage::Request) -> Vec<u8> {
         payload.resize(patch.length as usize, 7);
         checksums.splice(..0, block_pieces(patch.offset, payload.len()).map(|_| 0));
     }
-    let header = postcard::to_stdvec(&request).unwrap();
+    let header = encode(&request);
     [&(header.len() as u32).to_le_bytes()[..], &header, &payload].concat()
 }

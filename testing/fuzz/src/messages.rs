@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use catena_chain::Envelope;
 use catena_types::{ChunkState, Layout, Version};
-use catena_wire::{manager, meta, storage};
+use catena_wire::{encoding, manager, meta, storage};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -36,8 +36,8 @@ pub fn run(input: &[u8]) {
 
 /// Whatever is accepted must also survive being sent on.
 fn decode<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8], then: impl FnOnce(T)) {
-    if let Ok(value) = postcard::from_bytes::<T>(bytes) {
-        assert_eq!(postcard::from_bytes::<T>(&postcard::to_stdvec(&value).unwrap()).unwrap(), value);
+    if let Ok(value) = encoding::decode::<T>(bytes) {
+        assert_eq!(encoding::decode::<T>(&encoding::encode(&value)).unwrap(), value);
         then(value);
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use catena_meta::Settings;
 use catena_meta::decisions::{Job, JobError, Output, Reader, Ticket, Time, Volume, Work};
 use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe};
+use catena_wire::encoding;
 use catena_wire::meta::*;
 use catena_wire::{Scope, Volumes};
 use serde::Deserialize;
@@ -228,7 +229,7 @@ impl Rig<'_> {
 
     fn post(&mut self, sender: Option<u8>, request: Request) {
         // Only what the decoder accepts can arrive.
-        if let Ok(request) = postcard::from_bytes(&postcard::to_stdvec(&request).unwrap()) {
+        if let Ok(request) = encoding::decode(&encoding::encode(&request)) {
             if let Request::Call(call) = &request {
                 self.calls.insert(self.senders.len() as u64, call.clone());
             }

@@ -89,7 +89,7 @@ struct Babble;
 impl Service for Babble {
     const NAME: &'static str = Manager::NAME;
     const MAX_FRAME_BYTES: usize = 256 << 20;
-    type Request = (u32, Vec<u8>);
+    type Request = (u32, String);
     type Response = ();
     type Message = ();
 }
@@ -104,10 +104,10 @@ fn nonsense_from_a_client_with_credentials_gets_an_error() {
     lane.send_bytes(&u32::MAX.to_le_bytes()).unwrap();
     assert_ne!(lane.receive::<Response>().unwrap_err().kind(), ErrorKind::TimedOut);
 
-    // Each starts like one of the requests, so that the noise gets past the first byte.
+    // Each starts like one of the requests, so that the noise gets past the first bytes: an array of two, and a variant.
     for round in 0..200_u8 {
         let length = random.random_range(0..200);
-        let header = [vec![round % 4], noise(&mut random, length)].concat();
+        let header = [vec![0x82, round % 4], noise(&mut random, length)].concat();
         let mut lane = cluster.lane(Role::Client, head);
         lane.send_bytes(&[&(header.len() as u32).to_le_bytes(), &header[..]].concat()).unwrap();
         match lane.receive() {
@@ -129,11 +129,11 @@ fn nonsense_from_a_client_with_credentials_gets_an_error() {
     }
 
     let manager = cluster.plan().address(cluster.leader(Kind::Manager).unwrap());
-    for length in [100, Manager::MAX_FRAME_BYTES + 1] {
-        let caller = Caller::<Babble>::new(&cluster.endpoint(Role::Client).unwrap(), manager);
-        let call = caller.call_blocking(&(u32::MAX, vec![0; length]), TIMEOUT);
-        assert!(matches!(call, Err(Error::Lost { .. })), "{call:?}");
-    }
+    let caller = Caller::<Babble>::new(&cluster.endpoint(Role::Client).unwrap(), manager);
+    let call = |length| caller.call_blocking(&(u32::MAX, " ".repeat(length)), TIMEOUT);
+    assert_eq!(call(100), Err(Error::Unsupported { address: manager }));
+    let oversized = call(Manager::MAX_FRAME_BYTES + 1);
+    assert!(matches!(oversized, Err(Error::Lost { .. })), "{oversized:?}");
     victim.assert_unharmed();
 }
 

@@ -1,6 +1,10 @@
-//! What a process and its proxy say to each other. Both run the same build.
+//! What a process and its proxy say to each other.
 //!
-//! A connection carries one request at a time. A frame is the length of its body in four bytes, then the body.
+//! Each build of the Python package starts a proxy of its own. But a process that outlives an upgrade of its package
+//! finds the new build's proxy, so these messages follow the same rules as those between nodes.
+//!
+//! A connection carries one request at a time. A frame is the length of its body in four bytes, then the body:
+//! the sender's protocol version in two bytes, and the message.
 
 use std::io::{self, BufReader, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
@@ -10,7 +14,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::InodeId;
-use catena_wire::meta;
+use catena_wire::encoding::{decode, encode_into};
+use catena_wire::{PROTOCOL_VERSION, check_protocol_version, meta};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
@@ -102,7 +107,10 @@ impl Channel {
     }
 
     pub fn send(&self, message: &impl Serialize, mut descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
-        let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+        let mut frame = Vec::with_capacity(BUFFER_BYTES);
+        frame.extend([0; 4]);
+        frame.extend(PROTOCOL_VERSION.to_le_bytes());
+        encode_into(message, &mut frame);
         let length = u32::try_from(frame.len() - 4).map_err(|_| Errno::MSGSIZE)?;
         frame[..4].copy_from_slice(&length.to_le_bytes());
         let mut rest = &frame[..];
@@ -119,12 +127,20 @@ impl Channel {
         Ok(())
     }
 
+    /// An error of the kind `Unsupported` leaves the connection usable. The message, or its sender's whole protocol, is
+    /// unknown to this release.
     pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let mut length = [0; 4];
         self.0.read_exact(&mut length)?;
-        let mut body = vec![0; u32::from_le_bytes(length) as usize];
-        self.0.read_exact(&mut body)?;
-        postcard::from_bytes(&body).map_err(io::Error::other)
+        let length = u32::from_le_bytes(length) as usize;
+        // A listing has no limit on its size, so memory is taken only as the bytes arrive.
+        let mut body = Vec::with_capacity(length.min(2 * MAX_INLINE_BYTES));
+        self.0.by_ref().take(length as u64).read_to_end(&mut body)?;
+        let (&version, message) =
+            body.split_first_chunk().filter(|_| body.len() == length).ok_or(io::ErrorKind::UnexpectedEof)?;
+        check_protocol_version(u16::from_le_bytes(version))
+            .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
+        Ok(decode(message)?)
     }
 
     /// Whether a frame begins, or the connection ends, within `limit`.

@@ -87,8 +87,14 @@ impl Connection {
 
     fn serve_requests(mut self) -> io::Result<Self> {
         for _ in 0..MAX_REQUESTS_IN_A_ROW {
-            let request = self.channel.receive()?;
-            let reply = self.answer(request).unwrap_or_else(Reply::from);
+            let reply = match self.channel.receive() {
+                Ok(request) => self.answer(request).unwrap_or_else(Reply::from),
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                    Error::new(Errno::OPNOTSUPP, format!("the read proxy cannot serve this process: {error}"))
+                        .into()
+                }
+                Err(error) => return Err(error),
+            };
             let descriptor = self.unsent.take();
             self.channel.send(&reply, descriptor.as_ref().map(AsFd::as_fd))?;
             if !self.channel.is_readable_within(LINGER) {

@@ -296,7 +296,7 @@ async fn attempt(
     links: &mut watch::Receiver<Link>,
     interruptible: bool,
 ) -> Result<Option<meta::Response>> {
-    use catena_wire::Error::{TooLarge, Unreadable};
+    use catena_wire::Error::{TooLarge, Unreadable, Unsupported};
     use meta::Error::{Busy, NotLeader, Rejoin, SessionEnded};
     let outcome = tokio::select! {
         biased;
@@ -306,7 +306,9 @@ async fn attempt(
     };
     match outcome {
         // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
-        Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
+        Err(error @ (TooLarge { .. } | Unreadable { .. } | Unsupported { .. })) => {
+            return Err(Error::io(error.to_string()));
+        }
         // The keep-alive thread gets the same error, and rejoins. We retry even if the server rejects this client: an
         // operator can renew credentials or undo an upgrade, but cannot bring back buffered writes that an error
         // dropped.

@@ -1,4 +1,4 @@
-//! What storage servers send each other on lanes. `wire` takes its fingerprint of messages from this file too.
+//! What storage servers send each other on lanes.
 
 use catena_chain::Envelope;
 use catena_chunks::Class;

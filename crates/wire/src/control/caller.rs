@@ -12,7 +12,7 @@ use std::io;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,10 +24,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::{Frame, FrameHeader, Kind, Outbox, OutboxWriter};
 use super::{MAX_CALLS, Service};
+use crate::encoding::{DecodeError, decode};
 use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::{self, Purpose, Stream};
-use crate::{Endpoint, Error, Expiry, runtime};
+use crate::{Endpoint, Error, Expiry, OLDEST_PROTOCOL_VERSION, runtime};
 
 /// Silence is counted in timer ticks, not by the clock, so that a pause of this process is not taken for a silent
 /// server.
@@ -65,20 +66,36 @@ impl<S: Service> Caller<S> {
     /// Makes one attempt. It fails early if the server goes silent for over a second, however long
     /// `limit` is, so a long poll may use a long one. Dropping the future abandons the call.
     pub async fn call(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
+        self.call_if_at_least(0, request, limit).await
+    }
+
+    /// As [`Self::call`], for a request with a field that must not be skipped. Fails with [`Error::Unsupported`], and
+    /// sends nothing, if the server's protocol version is below `version`.
+    pub async fn call_if_at_least(
+        &self,
+        version: u16,
+        request: &S::Request,
+        limit: Duration,
+    ) -> Result<S::Response, Error> {
         let address = self.address();
         let exchange = async {
             let connection = self.responsive_connection().await?;
+            if version > OLDEST_PROTOCOL_VERSION && connection.protocol_version().await? < version {
+                return Err(Error::Unsupported { address });
+            }
             let call = connection.next_call.fetch_add(1, Relaxed);
             connection.call(call, Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?).await
         };
         let body = timeout(limit, exchange).await;
-        let body = body.map_err(|_| Error::Timeout { address })??;
-        let reason = match postcard::take_from_bytes(&body) {
-            Ok((response, [])) => return Ok(response),
-            Ok(_) => "it is longer than expected".into(),
-            Err(error) => error.to_string(),
-        };
-        Err(Error::Unreadable { address, reason }).inspect_err(handshake::warn_if_permanent)
+        let body = body.map_err(|_| Error::Timeout { address })?.inspect_err(handshake::warn_if_permanent)?;
+        let unreadable = |error: DecodeError| Error::Unreadable { address, reason: error.to_string() };
+        decode(&body).map_err(unreadable).inspect_err(handshake::warn_if_permanent)
+    }
+
+    /// The server's protocol version, once connected. The server may be replaced before the next call, so use
+    /// [`Self::call_if_at_least`] where correctness depends on the version.
+    pub async fn protocol_version(&self) -> Result<u16, Error> {
+        self.connection().protocol_version().await
     }
 
     /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
@@ -197,6 +214,8 @@ struct Connection {
     /// The expiry of the credentials with which this process opened the connection.
     expiry: Expiry,
     status: watch::Sender<Status>,
+    /// The server's, set before the status becomes `Open`.
+    protocol_version: AtomicU16,
     outbox: Outbox,
     permits: Semaphore,
     next_call: AtomicU64,
@@ -230,6 +249,7 @@ impl Connection {
             dial_at,
             expiry,
             status: watch::Sender::new(Status::Dialing),
+            protocol_version: AtomicU16::new(0),
             outbox,
             permits: Semaphore::new(MAX_CALLS),
             next_call: AtomicU64::new(0),
@@ -246,6 +266,12 @@ impl Connection {
             Status::Failed(error) => Some(error.clone()),
             _ => None,
         }
+    }
+
+    /// Waits for the handshake.
+    async fn protocol_version(&self) -> Result<u16, Error> {
+        let _ = self.status.subscribe().wait_for(|status| !matches!(status, Status::Dialing)).await;
+        self.failure().map_or_else(|| Ok(self.protocol_version.load(Relaxed)), Err)
     }
 
     fn expect_traffic(&self) {
@@ -277,6 +303,7 @@ impl Connection {
         let purpose = Purpose::Control { service: service.into() };
         let error = match handshake::dial(&endpoint, self.address, purpose).await {
             Ok(established) => {
+                self.protocol_version.store(established.peer.protocol_version, Relaxed);
                 self.status.send_replace(Status::Open);
                 let reason =
                     self.exchange_frames(established.stream, outbox_writer, &endpoint, service).await;
@@ -332,8 +359,9 @@ impl Connection {
                 Kind::Pong => continue,
                 Kind::Response => Ok(body),
                 Kind::Busy => Err(Error::Busy { address: self.address }),
+                Kind::Unsupported => Err(Error::Unsupported { address: self.address }),
                 Kind::TooLarge => {
-                    let bytes = postcard::from_bytes(&body).map_err(malformed)?;
+                    let bytes = decode(&body)?;
                     Err(Error::TooLarge { bytes, limit: self.max_frame_bytes })
                 }
                 kind => return Err(malformed(format!("it sent a {kind:?} frame"))),

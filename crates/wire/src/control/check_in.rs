@@ -74,6 +74,7 @@ pub struct CheckInAck {
     /// The identity of the process that answers.
     pub candidate: CandidateId,
     /// When to check in again.
+    #[serde(with = "catena_types::as_pair")]
     pub interval: Duration,
 }
 

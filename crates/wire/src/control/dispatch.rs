@@ -1,13 +1,15 @@
 //! The serving end of a control connection.
 //!
 //! The reader never waits for a handler, so pings are answered for as long as the process runs. Anything
-//! malformed ends the connection that it came on, and nothing else.
+//! malformed ends the connection that it came on, and nothing else. A later release's request is answered with
+//! [`Kind::Unsupported`], and its one-way message is dropped.
 
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -15,9 +17,10 @@ use tokio::time::{sleep, timeout};
 use super::frame::{Frame, FrameHeader, Kind, Outbox};
 use super::{Handler, MAX_CALLS, Service};
 use crate::Peer;
+use crate::encoding::{DecodeError, decode};
 use crate::endpoint::tune_for_control;
 use crate::error::malformed;
-use crate::handshake::Stream;
+use crate::handshake::{Stream, warn_at_intervals};
 
 /// Frames above this size draw on a budget that all connections share, until they have been handled.
 pub const LARGE_FRAME_BYTES: usize = 64 << 10;
@@ -72,10 +75,17 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             match header.kind {
                 Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
                 Kind::Message => {
-                    self.handler.message(peer, postcard::from_bytes(&body.bytes).map_err(malformed)?);
+                    if let Some(message) = decode_if_supported(&body.bytes, &peer)? {
+                        self.handler.message(peer, message);
+                    }
                 }
                 Kind::Request => match permits.clone().try_acquire_owned() {
-                    Ok(permit) => self.start_call(peer, header.call, body, permit, outbox.clone())?,
+                    Ok(permit) => match decode_if_supported(&body.bytes, &peer)? {
+                        Some(request) => {
+                            self.start_call(peer, header.call, request, body.budget, permit, outbox.clone())
+                        }
+                        None => outbox.push(Frame::new(Kind::Unsupported, header.call, &())).await,
+                    },
                     Err(_) => outbox.push(Frame::new(Kind::Busy, header.call, &())).await,
                 },
                 kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
@@ -114,12 +124,12 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         &self,
         peer: Peer,
         call: u64,
-        body: Body,
+        request: S::Request,
+        budget: Option<OwnedSemaphorePermit>,
         permit: OwnedSemaphorePermit,
         outbox: Outbox,
-    ) -> io::Result<()> {
-        let request = postcard::from_bytes(&body.bytes).map_err(malformed)?;
-        let (handler, budget) = (self.handler.clone(), body.budget);
+    ) {
+        let handler = self.handler.clone();
         tokio::spawn(async move {
             let mut frame = Frame::new(Kind::Response, call, &handler.call(peer, request).await);
             drop(budget);
@@ -129,6 +139,17 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             outbox.push(frame).await;
             drop(permit);
         });
-        Ok(())
+    }
+}
+
+/// `None` for a message that only a later release knows.
+fn decode_if_supported<T: DeserializeOwned>(bytes: &[u8], peer: &Peer) -> io::Result<Option<T>> {
+    match decode(bytes) {
+        Ok(message) => Ok(Some(message)),
+        Err(error @ DecodeError::Unsupported(_)) => {
+            warn_at_intervals(&format_args!("{} sent {error}", peer.address));
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
     }
 }

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Error;
+use crate::encoding::encode_into;
 use crate::error::malformed;
 
 const HEADER_BYTES: usize = 13;
@@ -30,7 +31,7 @@ pub fn control_bytes_sent() -> u64 {
     SENT_BYTES.load(Relaxed)
 }
 
-/// What a frame's body is. The discriminant is sent as one byte.
+/// What a frame's body is. The discriminant is sent as one byte, and a peer that does not know it closes the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A call, which the server answers under the same number.
@@ -47,11 +48,21 @@ pub enum Kind {
     Ping,
     /// Shows that the server is alive. It may also be sent unasked.
     Pong,
+    /// In place of a response: the server does not know the request, and has not handled it.
+    Unsupported,
 }
 
 impl Kind {
-    const ALL: [Self; 7] =
-        [Self::Request, Self::Response, Self::Busy, Self::TooLarge, Self::Message, Self::Ping, Self::Pong];
+    const ALL: [Self; 8] = [
+        Self::Request,
+        Self::Response,
+        Self::Busy,
+        Self::TooLarge,
+        Self::Message,
+        Self::Ping,
+        Self::Pong,
+        Self::Unsupported,
+    ];
 }
 
 pub struct FrameHeader {
@@ -80,7 +91,7 @@ impl Frame {
     pub fn new(kind: Kind, call: u64, body: &impl Serialize) -> Self {
         let mut bytes = Vec::with_capacity(256);
         bytes.resize(HEADER_BYTES, 0);
-        let mut bytes = postcard::to_extend(body, bytes).expect("every message type can be encoded");
+        encode_into(body, &mut bytes);
         let length = (bytes.len() - HEADER_BYTES) as u32;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes[4] = kind as u8;

@@ -1,8 +1,11 @@
 //! Lanes: connections for bulk data.
 //!
-//! A lane carries headers (a 4-byte length, then postcard) and raw bytes, in whatever order its two ends
+//! A lane carries headers (a 4-byte length, then the [encoding](crate::encoding)) and raw bytes, in whatever order its two ends
 //! have agreed. It belongs to one thread at a time, and has no buffer in the way of the bytes. After any
 //! error, or with an exchange left unfinished, the only thing to do with it is to drop it.
+//!
+//! An empty header answers one that the server does not support. The server then closes the lane, because it cannot
+//! know how many raw bytes follow a header that it cannot decode. No other exchange shares the lane.
 
 mod interfaces;
 mod lend;
@@ -25,8 +28,9 @@ pub(crate) use server::LaneServer;
 use transport::Transport;
 pub use transport::lane_bytes_moved;
 
+use crate::encoding::{decode, encode_into};
 use crate::error::malformed;
-use crate::handshake::Established;
+use crate::handshake::{Established, warn_at_intervals};
 use crate::{Credentials, Error, Peer};
 
 /// The largest encoded header that a lane sends or accepts.
@@ -34,6 +38,8 @@ pub const MAX_HEADER_BYTES: usize = 4 << 20;
 const LENGTH_BYTES: usize = 4;
 /// How long a waiting lane may outlast the revocation of its peer's credentials.
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a server discards the bytes that follow a header which it does not support.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection for bulk data, which carries one exchange at a time. The methods named `try_` never block. The others
 /// fail with `TimedOut` at the lane's deadline.
@@ -113,12 +119,24 @@ impl Lane {
     pub fn queue(&mut self, header: &impl Serialize) -> io::Result<()> {
         let start = self.queued.len();
         self.queued.extend([0; LENGTH_BYTES]);
-        postcard::to_io(header, &mut self.queued).map_err(io::Error::other)?;
+        encode_into(header, &mut self.queued);
         let bytes = self.queued.len() - start - LENGTH_BYTES;
         if bytes > MAX_HEADER_BYTES {
             return Err(Error::TooLarge { bytes, limit: MAX_HEADER_BYTES }.into());
         }
         self.queued[start..][..LENGTH_BYTES].copy_from_slice(&(bytes as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Tells the peer that its last header is not supported. The peer may still be sending, and closing a socket with
+    /// unread bytes would discard the answer. So this reads until the peer closes the lane, or the deadline.
+    fn refuse_as_unsupported(&mut self) -> io::Result<()> {
+        self.send_bytes(&[0; LENGTH_BYTES])?;
+        self.deadline = self.deadline.min(Instant::now() + DISCARD_TIMEOUT);
+        let mut discarded = vec![0; 64 << 10];
+        while Instant::now() < self.deadline {
+            self.receive_some(&mut discarded)?;
+        }
         Ok(())
     }
 
@@ -236,7 +254,13 @@ impl Lane {
                 self.arriving.resize(LENGTH_BYTES + bytes, 0);
             }
         }
-        let header = postcard::from_bytes(&self.arriving[LENGTH_BYTES..]).map_err(malformed)?;
+        let header = match &self.arriving[LENGTH_BYTES..] {
+            [] => Err(Error::Unsupported { address: self.peer.address }.into()),
+            bytes => decode(bytes).map_err(io::Error::from),
+        };
+        let header = header.inspect_err(|error| {
+            warn_at_intervals(&format_args!("on a lane to {}: {error}", self.peer.address))
+        })?;
         self.arrived = 0;
         self.arriving.truncate(LENGTH_BYTES);
         self.arriving.shrink_to(1024);

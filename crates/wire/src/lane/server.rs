@@ -19,6 +19,7 @@ use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::process::{Resource, getrlimit};
 
 use super::Lane;
+use crate::encoding::DecodeError;
 use crate::{Credentials, Role};
 
 /// How long a thread waits for a lane's next request before it parks the lane.
@@ -195,7 +196,14 @@ impl LaneThreads {
         loop {
             lane.check_credentials()?;
             lane.set_deadline(Instant::now() + REQUEST_TIMEOUT);
-            self.handler.serve(&mut lane)?;
+            if let Err(error) = self.handler.serve(&mut lane) {
+                if let Some(DecodeError::Unsupported(_)) =
+                    error.get_ref().and_then(|cause| cause.downcast_ref())
+                {
+                    let _ = lane.refuse_as_unsupported();
+                }
+                return Err(error);
+            }
             let more = lane.transport.holds_received_bytes()
                 || (self.can_linger() && lane.readable_within(LINGER) && !self.state.lock().stopped);
             if !more {

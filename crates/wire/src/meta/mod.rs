@@ -83,7 +83,7 @@ pub struct Meta;
 
 impl Service for Meta {
     const NAME: &'static str = "meta";
-    const MAX_FRAME_BYTES: usize = 16 << 20;
+    const MAX_FRAME_BYTES: usize = 32 << 20;
 
     type Request = Request;
     type Response = Response;
@@ -161,6 +161,7 @@ pub enum Request {
         /// The chunk to read.
         chunk: ChunkId,
         /// The bytes wanted, as offsets in the chunk.
+        #[serde(with = "catena_types::as_pair")]
         range: Range<u32>,
     },
 }
@@ -315,6 +316,7 @@ pub enum Operation {
         /// The inode that the operation applies to.
         inode: InodeId,
         /// The range of the file that the client is about to read.
+        #[serde(with = "catena_types::as_pair")]
         bytes: Range<u64>,
     },
     /// Fails with [`Error::NotFound`] unless each name, in its directory, leads to the inode.
@@ -460,6 +462,7 @@ pub enum Operation {
         /// The epoch of the client's write lease.
         epoch: Epoch,
         /// The range of the file that the client is about to write.
+        #[serde(with = "catena_types::as_pair")]
         bytes: Range<u64>,
     },
     /// Under [`LeaseMode::SharedWrite`], tells meta that the file has been written, which sets the modification time.
@@ -469,6 +472,7 @@ pub enum Operation {
         inode: InodeId,
         /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them, and the
         /// `write` returns only after that.
+        #[serde(with = "catena_types::as_pair")]
         reserved: Option<Range<u64>>,
     },
     /// Under [`LeaseMode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among
@@ -481,6 +485,7 @@ pub enum Operation {
         /// The epoch of the client's write lease.
         epoch: Epoch,
         /// The indexes of the chunks that the write touches.
+        #[serde(with = "catena_types::as_pair")]
         needed: Range<u64>,
         /// How many chunks beyond `needed` the lease may cover.
         ahead: u64,
@@ -600,6 +605,7 @@ pub struct Publication {
     /// The epoch of the writer's lease. If the lease is no longer current, the answer is [`Error::Revoked`].
     pub epoch: Epoch,
     /// The indexes of the chunks whose leases are returned, in order. No two ranges touch.
+    #[serde(with = "catena_types::as_pair")]
     pub returned: Vec<Range<u64>>,
     /// Those of the returned chunks that were written, all of generation `epoch` and acknowledged by their chains.
     pub bound: Layout,
@@ -616,6 +622,7 @@ pub struct Publication {
 pub struct Leased {
     /// The chunks that are leased. Empty if there is no hole, or if meta declines: near a quota, or past the end of a
     /// file that has appends queued.
+    #[serde(with = "catena_types::as_pair")]
     pub indexes: Range<u64>,
     /// The needed chunks that are not holes. The client overlays them on its copy of the layout.
     pub bound: Layout,

@@ -12,9 +12,9 @@ fn rejection<S: Service<Request = Ask>>(endpoint: &Endpoint, address: SocketAddr
     }
 }
 
-fn greeting(cluster: &Cluster, version: u16, messages: &str) -> Vec<u8> {
+fn greeting(cluster: &Cluster, version: u16) -> Vec<u8> {
     let cluster = cluster.server.credentials.cluster().0;
-    [&b"CATENA"[..], &version.to_be_bytes(), &cluster.to_be_bytes(), messages.as_bytes()].concat()
+    [&b"CATENA"[..], &version.to_be_bytes(), &cluster.to_be_bytes()].concat()
 }
 
 fn assert_closed(mut socket: TcpStream) {
@@ -38,18 +38,18 @@ fn mistakes_are_explained() {
     assert!(rejection::<Other>(&cluster.client, server.address()).contains("echo server"));
     assert!(Listener::bind(&cluster.client, ([127, 0, 0, 1], 0).into()).is_err());
 
-    for (version, messages, reason) in [
-        (999, "", "protocol version 999"),
-        (PROTOCOL_VERSION, "0123456789abcdef", "messages 0123456789abcdef"),
-    ] {
+    for version in [PROTOCOL_VERSION - 2, PROTOCOL_VERSION + 2] {
         let future = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, greeting) = (future.local_addr().unwrap(), greeting(&cluster, version, messages));
+        let (address, greeting) = (future.local_addr().unwrap(), greeting(&cluster, version));
         std::thread::spawn(move || {
             let (mut socket, _) = future.accept().unwrap();
             socket.write_all(&greeting).unwrap();
             assert_closed(socket);
         });
-        assert!(rejection::<Echo>(&cluster.client, address).contains(reason));
+        assert!(
+            rejection::<Echo>(&cluster.client, address)
+                .contains(&format!("speaks protocol version {version} and"))
+        );
     }
 }
 
@@ -128,8 +128,8 @@ fn garbage_before_the_handshake_harms_nothing() {
         random.fill_bytes(&mut garbage);
         let prefix = [
             Vec::new(),
-            greeting(&cluster, PROTOCOL_VERSION, MESSAGES),
-            [greeting(&cluster, PROTOCOL_VERSION, MESSAGES), vec![22, 3, 3]].concat(),
+            greeting(&cluster, PROTOCOL_VERSION),
+            [greeting(&cluster, PROTOCOL_VERSION), vec![22, 3, 3]].concat(),
         ];
         let mut socket = TcpStream::connect(server.address()).unwrap();
         let _ = socket.write_all(&[&prefix[round % 3][..], &garbage].concat());
