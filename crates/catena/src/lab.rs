@@ -25,6 +25,8 @@ pub enum Command {
     Down(Place),
     /// Kill a node with SIGKILL
     Kill(Subject),
+    /// Kill only a mount's serving process, which the mount then restarts
+    Crash(Subject),
     /// Start a node that was killed or wiped
     Start(Subject),
     /// Freeze a node with SIGSTOP
@@ -143,6 +145,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Down(place) => place.open()?.down(),
         Command::Kill(subject) => subject.apply(Lab::kill),
+        Command::Crash(subject) => subject.apply(Lab::crash),
         Command::Start(subject) => subject.apply(Lab::start),
         Command::Pause(subject) => subject.apply(Lab::pause),
         Command::Resume(subject) => subject.apply(Lab::resume),

@@ -15,6 +15,7 @@ mod logging;
 mod lost_writes;
 mod mount_helper;
 mod quota;
+mod remount;
 mod settings;
 mod status;
 mod supervisor;
@@ -52,7 +53,10 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM
+    #[command(args_override_self = true)]
     Mount(catena_mount::Config),
+    /// Move a running mount to this release, or to new settings, without disturbing the programs that use it
+    Remount(remount::Options),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
     /// Watch a cluster live: throughput, stragglers, hot files and repairs
@@ -134,13 +138,17 @@ fn main() -> ExitCode {
         abort_on_panic();
     }
     let Err(error) = run(command, &settings) else { return ExitCode::SUCCESS };
-    logging.report_failure(&error);
-    supervisor::failed(&error);
+    if !catena_mount::report_to_supervisor(&error) {
+        logging.report_failure(&error);
+        supervisor::failed(&error);
+    }
     ExitCode::FAILURE
 }
 
 fn fail(error: &anyhow::Error, code: u8) -> ExitCode {
-    let _ = writeln!(std::io::stderr(), "catena: {error:#}");
+    if !catena_mount::report_to_supervisor(error) {
+        let _ = writeln!(std::io::stderr(), "catena: {error:#}");
+    }
     ExitCode::from(code)
 }
 
@@ -170,7 +178,10 @@ fn configure(words: &[OsString]) -> Result<(Arguments, Settings)> {
                 settings.path.display()
             )
         }
-        (Err(error), _) => error.exit(),
+        (Err(error), _) => {
+            catena_mount::report_to_supervisor(error.to_string().lines().next().unwrap_or_default());
+            error.exit()
+        }
     }
 }
 
@@ -190,7 +201,8 @@ impl Arguments {
 
 fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
-        Command::Mount(config) => catena_mount::run(config, supervisor::ready),
+        Command::Mount(config) => catena_mount::run(config, &settings.text, supervisor::ready),
+        Command::Remount(options) => remount::run(options),
         Command::Status(options) => status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),

@@ -64,7 +64,7 @@ impl Request {
             match option {
                 "ro" => arguments.push("--read-only".into()),
                 "remount" => {
-                    bail!("a Catena mount cannot be changed in place; unmount it, and mount it again")
+                    bail!("to change a Catena mount's settings in place, use `catena remount`")
                 }
                 _ if IGNORED.contains(&option)
                     || option.starts_with("x-")

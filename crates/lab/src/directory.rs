@@ -120,10 +120,24 @@ impl Directory {
         (self.identity().ok() == Some(running.owner) && running.process.is_alive()).then_some(running.process)
     }
 
+    /// The process that does the node's work: a mount's serving process, or any other node's only process.
+    pub(crate) fn serving_process(&self, node: Node) -> Option<Process> {
+        let id = fs::read_to_string(self.pid_file(node)).ok()?.trim().parse().ok()?;
+        self.process(node)?.member(id).filter(Process::is_alive)
+    }
+
+    /// A mount keeps its serving process's ID there itself.
+    pub(crate) fn pid_file(&self, node: Node) -> PathBuf {
+        self.root.join(format!("pid/{node}"))
+    }
+
     pub(crate) fn save_process(&self, node: Node, process: &Process) -> Result<()> {
         let running = Running { process: process.clone(), owner: self.identity()? };
         replace(&self.root.join(format!("run/{node}")), &serde_json::to_string(&running)?)?;
-        replace(&self.root.join(format!("pid/{node}")), &format!("{}\n", process.id))
+        if self.serving_process(node).is_some() {
+            return Ok(());
+        }
+        replace(&self.pid_file(node), &format!("{}\n", process.id))
     }
 
     pub(crate) fn forget_process(&self, node: Node) {

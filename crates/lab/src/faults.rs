@@ -16,6 +16,22 @@ impl Lab {
         self.kill_all(&[node])
     }
 
+    /// Kills a mount's serving process alone. The mount's supervisor restarts it, which this does not wait for.
+    pub fn crash(&self, node: Node) -> Result<()> {
+        let supervisor = self.running(node)?;
+        ensure!(node.kind == Kind::Mount, "only a mount can crash and recover by itself; use kill");
+        // After an earlier crash, the successor may not have taken over yet.
+        let mut serving = None;
+        poll(Duration::from_secs(30), || {
+            serving = self
+                .directory
+                .serving_process(node)
+                .filter(|found| *found != supervisor && !found.is_dying());
+            Ok(serving.is_some())
+        })?;
+        serving.with_context(|| format!("{node} has no serving process"))?.signal_alone(Signal::KILL)
+    }
+
     /// Kills or freezes several nodes at one moment. Unlike the other faults, it is not waited for.
     pub fn fail_together(&self, nodes: &[Node], freeze: bool) -> Result<()> {
         self.signal(nodes, if freeze { Signal::STOP } else { Signal::KILL })
@@ -25,7 +41,9 @@ impl Lab {
     pub fn pause(&self, node: Node) -> Result<()> {
         let process = self.running(node)?;
         process.signal(Signal::STOP)?;
-        let stopped = poll(Duration::from_secs(30), || Ok(process.is_stopped()))?;
+        let serving = self.directory.serving_process(node);
+        let is_stopped = || Ok(process.is_stopped() && serving.iter().all(Process::is_stopped));
+        let stopped = poll(Duration::from_secs(30), is_stopped)?;
         ensure!(stopped, "{node} still runs after SIGSTOP; has something resumed it?");
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Bringing a lab and its nodes up and down.
 
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::directory::{self, Directory};
-use crate::process::{Process, await_exit, find_program};
+use crate::process::{Process, await_exit, find_program, without_descriptors};
 use crate::{Goal, Kind, Node, Options, Plan, etcd, fuse, launch};
 
 /// How long a node that was asked to stop may take before it is killed.
@@ -84,9 +85,12 @@ impl Lab {
         (0..self.plan().mounts).map(|index| self.directory.mount(index)).collect()
     }
 
-    /// None unless the node is running or paused.
+    /// None unless the node is running or paused. For a mount it is the serving process, except during a restart.
     pub fn process_id(&self, node: Node) -> Option<u32> {
-        self.directory.process(node).map(|process| process.id)
+        self.directory
+            .serving_process(node)
+            .or_else(|| self.directory.process(node))
+            .map(|process| process.id)
     }
 
     /// Ends every fault, starts every node that is not running, and returns once the mounts work.
@@ -142,6 +146,18 @@ impl Lab {
         self.plan().check_has(node)?;
         self.stop(&[node])?;
         self.start(node)
+    }
+
+    /// Has `binary` take over a running mount, by its `catena remount`.
+    pub fn upgrade_mount(&self, node: Node, binary: &Path) -> Result<()> {
+        self.running(node)?;
+        let mut command = Command::new(binary);
+        command.arg("remount").arg(self.directory.mount(node.index)).stdin(Stdio::null());
+        let output = without_descriptors(move || command.output());
+        let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{node} was not upgraded: {}", complaint.trim());
+        Ok(())
     }
 
     /// Restarts every server, one at a time, each only once the cluster has recovered from the one before. `begin` is
@@ -247,7 +263,8 @@ impl Lab {
 
     /// A killed mount stays mounted if it can, so that its users get errors, not the directory beneath it.
     pub(crate) fn kill_all(&self, nodes: &[Node]) -> Result<()> {
-        let processes = self.processes(nodes);
+        let mut processes = self.processes(nodes);
+        processes.extend(nodes.iter().filter_map(|node| self.directory.serving_process(*node)));
         self.signal(nodes, Signal::KILL)?;
         if !await_exit(&processes, STOP_TIMEOUT) {
             // A daemon can be stuck in the kernel, behind a call that waits for that very daemon.

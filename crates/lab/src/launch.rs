@@ -81,6 +81,8 @@ fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
     if !plan.flags.iter().any(is_given) {
         command.arg(format!("--cache-mib={}", mount_cache_mib(plan)));
     }
+    // Not a flag, which releases without a supervisor would refuse.
+    command.env("CATENA_MOUNT_PID_FILE", lab.directory.pid_file(node));
     command.arg(lab.directory.mount(node.index));
     command
 }

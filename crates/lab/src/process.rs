@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, setsid, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, kill_process_group, setsid, waitpid};
 use serde::{Deserialize, Serialize};
 
 use crate::{Confinement, poll};
@@ -27,6 +27,7 @@ pub(crate) struct Process {
 
 struct Stat {
     state: char,
+    session: u32,
     threads: u64,
     start_tick: u64,
 }
@@ -50,6 +51,12 @@ impl Process {
         })?;
         let stat = stat(format!("/proc/{id}")).context("cannot find the new process; is /proc mounted?")?;
         Ok(Self { id, start_tick: stat.start_tick, boot: boot() })
+    }
+
+    /// The process with this ID, if it is in the session that this process leads.
+    pub fn member(&self, id: u32) -> Option<Self> {
+        let stat = stat(format!("/proc/{id}")).filter(|stat| stat.session == self.id)?;
+        Some(Self { id, start_tick: stat.start_tick, boot: boot() })
     }
 
     /// Whether any of its threads is left, and so may still hold its ports and locks.
@@ -81,10 +88,20 @@ impl Process {
         threads.filter_map(|thread| stat(thread.path())).all(|stat| !matches!(stat.state, 'R' | 'S'))
     }
 
-    /// Does nothing to a process that has ended.
+    /// Signals the process group that it leads, which has a mount's serving processes too. Does nothing to a process
+    /// that has ended.
     pub fn signal(&self, signal: Signal) -> Result<()> {
+        self.send(signal, kill_process_group)
+    }
+
+    /// Signals this process alone.
+    pub fn signal_alone(&self, signal: Signal) -> Result<()> {
+        self.send(signal, kill_process)
+    }
+
+    fn send(&self, signal: Signal, kill: fn(Pid, Signal) -> rustix::io::Result<()>) -> Result<()> {
         let Some(pid) = self.pid().filter(|_| self.is_alive()) else { return Ok(()) };
-        match kill_process(pid, signal) {
+        match kill(pid, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error).with_context(|| format!("cannot signal process {}", self.id)),
         }
@@ -138,6 +155,7 @@ fn stat(directory: impl AsRef<Path>) -> Option<Stat> {
     let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
     Some(Stat {
         state: fields.first()?.chars().next()?,
+        session: fields.get(3)?.parse().ok()?,
         threads: fields.get(17)?.parse().ok()?,
         start_tick: fields.get(19)?.parse().ok()?,
     })

@@ -24,6 +24,8 @@ const MAX_CONNECTIONS: usize = 32;
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A mount's new serving process finds the port in use until its predecessor has handed over.
+const WARN_AFTER: Duration = Duration::from_secs(5);
 /// A page may load nothing from elsewhere, and runs no script that is written into it.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'";
 
@@ -46,30 +48,32 @@ pub fn serve(
 ) -> io::Result<()> {
     let socket = match std::net::TcpListener::bind(address) {
         Ok(socket) => Some(socket),
-        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-            tracing::warn!(
-                "another process listens on {address}; waiting for it, unless you change {setting}"
-            );
-            None
-        }
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => None,
         Err(error) => {
             let advice = "give one of this machine's own addresses, with a port above 1023";
             return Err(io::Error::other(format!("{setting} cannot be {address}: {error}; {advice}")));
         }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let setting = setting.to_owned();
     let work = move || {
         catena_wire::reset_priority();
-        let socket = socket.unwrap_or_else(|| await_port(address));
+        let socket = socket.unwrap_or_else(|| await_port(&setting, address));
         let Err(error) = runtime.block_on(accept(socket, Arc::new(find)));
         tracing::error!(%address, %error, "cannot serve HTTP");
     };
     std::thread::Builder::new().name("http".into()).spawn(work).map(drop)
 }
 
-fn await_port(address: SocketAddr) -> std::net::TcpListener {
+fn await_port(setting: &str, address: SocketAddr) -> std::net::TcpListener {
+    let mut warn_at = Some(std::time::Instant::now() + WARN_AFTER);
     loop {
-        std::thread::sleep(RETRY_PAUSE);
+        std::thread::sleep(if warn_at.is_some() { RETRY_PAUSE / 20 } else { RETRY_PAUSE });
+        if warn_at.take_if(|time| *time < std::time::Instant::now()).is_some() {
+            tracing::warn!(
+                "another process listens on {address}; waiting for it, unless you change {setting}"
+            );
+        }
         if let Ok(socket) = std::net::TcpListener::bind(address) {
             return socket;
         }

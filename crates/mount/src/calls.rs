@@ -27,6 +27,8 @@ pub struct Calls {
 struct Table {
     entries: HashMap<u64, Entry>,
     closed: bool,
+    /// The attempt at a handover that is under way.
+    handover: Option<u64>,
 }
 
 struct Entry {
@@ -36,6 +38,8 @@ struct Entry {
     /// The call must fail. An interrupt without this flag only asks a read to give back its memory and start again.
     cancelled: bool,
     may_yield: bool,
+    /// If the call fails, it is not answered, but served again after this attempt at a handover.
+    suspended_by: Option<u64>,
 }
 
 impl Entry {
@@ -50,6 +54,8 @@ pub struct Call<'calls> {
     calls: &'calls Calls,
     unique: u64,
     pub interrupt: Interrupt,
+    /// It is a wait for a lock that began during a handover. It gets the lock only if that is free.
+    pub must_not_wait: bool,
 }
 
 impl Calls {
@@ -60,9 +66,17 @@ impl Calls {
         if table.closed {
             return None;
         }
-        let entry = Entry { header, began, interrupt: interrupt.clone(), cancelled: false, may_yield: false };
+        let suspended_by = table.handover.filter(|_| header.opcode == opcode::SETLKW);
+        let entry = Entry {
+            header,
+            began,
+            interrupt: interrupt.clone(),
+            cancelled: false,
+            may_yield: false,
+            suspended_by,
+        };
         table.entries.insert(header.unique, entry);
-        Some(Call { calls: self, unique: header.unique, interrupt })
+        Some(Call { calls: self, unique: header.unique, interrupt, must_not_wait: suspended_by.is_some() })
     }
 
     /// Follows a request whose caller has a signal until it ends or is cancelled: the kernel reports only
@@ -96,6 +110,23 @@ impl Calls {
         table.entries.values().filter(|entry| entry.may_yield).for_each(|entry| entry.interrupt.raise());
     }
 
+    /// Interrupts the calls with this opcode for an attempt at a handover, and returns whether there were any. They must
+    /// be safe to repeat.
+    pub fn suspend(&self, opcode: u32, attempt: u64) -> bool {
+        let mut table = self.table.lock();
+        table.handover = Some(attempt);
+        let mut found = false;
+        for entry in table.entries.values_mut().filter(|entry| entry.header.opcode == opcode) {
+            (entry.suspended_by, found) = (Some(attempt), true);
+            entry.cancel();
+        }
+        found
+    }
+
+    pub fn end_handover(&self) {
+        self.table.lock().handover = None;
+    }
+
     /// Refuses new calls, cancels those that wait, and returns when none is left.
     pub fn close(&self) {
         let mut table = self.table.lock();
@@ -109,6 +140,11 @@ impl Calls {
 }
 
 impl Call<'_> {
+    /// The attempt at a handover that has interrupted this call.
+    pub fn suspended_by(&self) -> Option<u64> {
+        self.calls.table.lock().entries.get(&self.unique)?.suspended_by
+    }
+
     pub fn ask_others_to_yield(&self) {
         self.calls.ask_to_yield();
     }

@@ -4,6 +4,9 @@
 //! /dev/fuse ─▶ workers ─▶ memory ─▶ adapter ─▶ catena-client
 //! ```
 //!
+//! `catena mount` is two processes. The `supervisor` mounts and keeps `/dev/fuse`. It runs a `serving` process, which does
+//! all of the above, and replaces that process after a crash or for an upgrade.
+//!
 //! The thread that receives a request serves it and replies; nothing is handed over. `workers` keeps one
 //! ready however many are blocked, `memory` bounds what they hold, `calls` lets signals reach them, and
 //! `adapter` translates. The kernel caches nothing but mapped pages: all other caching is the client's,
@@ -14,30 +17,21 @@ mod calls;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod gate;
 mod kernel;
 mod memory;
 mod metrics;
 mod root;
+mod serving;
 mod spin;
+mod supervisor;
 mod workers;
 
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
 
-use anyhow::Context;
-use catena_client::Client;
-use catena_monitor::Identity;
-use catena_types::Buffer;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
-
-use crate::adapter::Adapter;
-use crate::calls::Calls;
-use crate::fuse::MountPoint;
 pub use crate::fuse::{check_device, wanted_pages};
-use crate::memory::Memory;
-use crate::root::Root;
-use crate::workers::Workers;
+use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
+pub use crate::supervisor::{Remount, RunningMount};
 
 /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM.
 #[derive(Clone, Debug, clap::Args)]
@@ -61,6 +55,9 @@ pub struct Config {
     /// Longer calls are then not atomic. For testing
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
     pub max_request_kib: Option<u32>,
+    /// Keep the ID of the serving process in this file. It changes with each restart and `catena remount`
+    #[arg(long, value_name = "FILE", env = "CATENA_MOUNT_PID_FILE")]
+    pub pid_file: Option<PathBuf>,
     /// The client library's options
     #[command(flatten)]
     pub client: catena_client::Config,
@@ -69,68 +66,25 @@ pub struct Config {
     pub monitor: catena_monitor::Config,
 }
 
-/// Why serving ends.
-enum StopReason {
-    Signal,
-    Unmounted,
-    Failed(std::io::Error),
-}
-
 /// Mounts, calls `on_ready`, and serves until the file system is unmounted or a signal arrives. Buffered writes are
-/// flushed before it returns.
-pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
-    catena_wire::prioritise_connections();
-    let mount_point = MountPoint::prepare(&config.mount_point)?;
-    let call_bytes = (config.call_memory_mib as usize) << 20;
-    let zero_copy_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
-    Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
-    let client = Client::connect(catena_client::Config { is_mount: true, ..config.client })
-        .context("cannot reach the cluster")?;
-    let root = Root::find(&client, &config.subdir, &catena_recovery::RecoveryTable::default())?;
-    let calls = Arc::new(Calls::default());
-    let identity = Identity { role: "mount", credentials: client.credentials(), etcd_certificate: None };
-    let measured = (calls.clone(), client.clone());
-    config.monitor.serve(identity, move |encoder| metrics::measure(&measured.0, &measured.1, encoder))?;
-    let (end, reasons) = mpsc::sync_channel(1);
-    end_on_signal(end.clone())?;
-
-    let request_bytes = config.max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
-    let (device, mounted) =
-        mount_point.mount(config.read_only || client.scope().is_read_only(), request_bytes)?;
-    let device = Arc::new(device);
-    let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-    let (read_ahead, table) = (mounted.read_ahead_setting(), catena_recovery::RecoveryTable::default());
-    let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
-    adapter.set_root(root.inode);
-    let workers = Workers::start(device, adapter, Memory::new(call_bytes, zero_copy_bytes), calls, end)?;
-    tracing::info!("mounted on {}", config.mount_point.display());
-    on_ready();
-
-    let reason = reasons.recv()?;
-    match reason {
-        StopReason::Unmounted => mounted.forget(),
-        StopReason::Signal | StopReason::Failed(_) => drop(mounted),
-    }
-    workers.stop();
-    client.shutdown().context("unmounted, but some writes that were never synced are lost")?;
-    tracing::info!("unmounted {}", config.mount_point.display());
-    match reason {
-        StopReason::Failed(error) => Err(error).context("cannot read from /dev/fuse"),
-        StopReason::Signal | StopReason::Unmounted => Ok(()),
+/// flushed before it returns. `settings` is the text of the configuration file.
+///
+/// This runs the calling program again, with the same arguments, and that process must call this function too.
+pub fn run(config: Config, settings: &str, on_ready: impl FnOnce()) -> anyhow::Result<()> {
+    match std::env::var(ROLE_VARIABLE) {
+        Ok(role) => serving::run(config, settings.into(), &role),
+        Err(_) => supervisor::run(&config.mount_point, config.pid_file, on_ready),
     }
 }
 
-/// The first signal unmounts and flushes, which waits for the cluster. A second signal exits at once.
-fn end_on_signal(end: mpsc::SyncSender<StopReason>) -> std::io::Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let watch = move || {
-        let mut signals = signals.forever();
-        signals.next();
-        let _ = end.try_send(StopReason::Signal);
-        if let Some(signal) = signals.next() {
-            tracing::error!("stopping at once; writes that were never synced may be lost");
-            std::process::exit(128 + signal);
-        }
-    };
-    std::thread::Builder::new().name("signals".into()).spawn(watch).map(drop)
+/// In a serving process that is restarted after a crash: the text to use in place of the configuration file's.
+pub fn inherited_settings() -> Option<String> {
+    std::env::var(SETTINGS_VARIABLE).ok()
+}
+
+/// In a serving process, gives the error that ends it to the supervisor, which reports it. Returns whether it did.
+pub fn report_to_supervisor(error: impl std::fmt::Display) -> bool {
+    let report = Report::Failed { reason: format!("{error:#}").trim().into() };
+    std::env::var_os(ROLE_VARIABLE).is_some()
+        && Channel::to_supervisor().and_then(|channel| channel.send(&report, &[])).is_ok()
 }

@@ -8,25 +8,30 @@
 //! Using a small file by its path sends a *burst* of small requests, and waking a receiver for each would cost more
 //! than serving it. So after such a request a receiver spins for the next. That helps only if no receiver is asleep in
 //! the kernel, which would wake it all the same. During a burst, surplus receivers are therefore parked as they finish.
+//!
+//! Each thread has a request slot, through which a successor learns what the thread was serving. For a planned handover,
+//! reads and waits for locks are *suspended*: interrupted, and left unanswered in their slots. All other calls finish.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
-use crate::StopReason;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
+use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::{Device, Request};
+use crate::gate::Gate;
 use crate::memory::{HeldRequest, Memory};
+use crate::serving::Event;
 use crate::spin::Spin;
 
-pub const MAX_THREADS: usize = 4096;
+pub const MAX_THREADS: usize = SLOT_COUNT;
 const MAX_RECEIVERS: usize = 6;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough for a caller to wake, and come back with its next request.
@@ -35,11 +40,14 @@ const MAX_SPIN_TRANSFERS: u32 = 3;
 const MAX_SPIN_TRANSFER_BYTES: u32 = 128 << 10;
 /// The widest read-ahead window that the mount gives to a file whose faults are scattered.
 const MAX_SPIN_FAULT_BYTES: u32 = 64 << 10;
+/// A wait for a lock notices its interrupt only when meta answers, which meta does every second.
+const LOCK_SUSPEND_TIMEOUT: Duration = Duration::from_millis(1500);
+const QUIESCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The thread pool that reads `/dev/fuse`. Each thread serves the request that it has read.
 pub struct Workers {
     device: Arc<Device>,
-    adapter: Adapter,
+    pub adapter: Adapter,
     memory: Memory,
     calls: Arc<Calls>,
     counts: Mutex<ThreadCounts>,
@@ -48,26 +56,33 @@ pub struct Workers {
     readers: AtomicUsize,
     /// Above zero during a burst of small requests, if there are cores to spare.
     burst_credit: AtomicU32,
-    end: SyncSender<StopReason>,
+    gate: Gate,
+    end: SyncSender<Event>,
 }
 
 struct ThreadCounts {
     threads: usize,
     /// Counts a thread from when it is woken, not from when it starts to run.
     receivers: usize,
+    /// At least one for each thread that may still be started.
+    free_slots: Vec<Slot>,
 }
 
 impl Workers {
+    /// Starts serving, first the requests that a predecessor has left unanswered in `slots`.
     pub fn start(
         device: Arc<Device>,
+        slots: Vec<Slot>,
         adapter: Adapter,
         memory: Memory,
         calls: Arc<Calls>,
-        end: SyncSender<StopReason>,
+        end: SyncSender<Event>,
     ) -> std::io::Result<Arc<Self>> {
-        let counts = Mutex::new(ThreadCounts { threads: 1, receivers: 1 });
-        let receiver_wanted = Condvar::new();
-        let (readers, burst_credit) = Default::default();
+        let (inherited, free_slots): (Vec<_>, Vec<_>) =
+            slots.into_iter().partition(|slot| slot.reclaim(&device).is_some());
+        let receivers = free_slots.len().min(1);
+        let counts = Mutex::new(ThreadCounts { threads: inherited.len() + receivers, receivers, free_slots });
+        let (receiver_wanted, readers, burst_credit) = Default::default();
         let workers = Arc::new(Self {
             device,
             adapter,
@@ -77,9 +92,12 @@ impl Workers {
             receiver_wanted,
             readers,
             burst_credit,
+            gate: Gate::new()?,
             end,
         });
-        workers.spawn().map(|()| workers)
+        inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
+        (0..receivers).try_for_each(|_| workers.spawn(None))?;
+        Ok(workers)
     }
 
     /// Once this returns, no call is under way and none will succeed, so a final flush misses nothing.
@@ -87,35 +105,105 @@ impl Workers {
         self.calls.close();
     }
 
-    fn spawn(self: &Arc<Self>) -> std::io::Result<()> {
-        let workers = self.clone();
-        let work = move || {
-            if let Some(reason) =
-                workers.work().unwrap_or_else(|error| Some(StopReason::Failed(error.into())))
-            {
-                let _ = workers.end.try_send(reason);
-            }
-        };
-        std::thread::Builder::new().name("fuse".into()).spawn(work).map(drop)
+    /// Stops receiving, and returns true once no call is running. If that takes longer than `limit`, serving goes on and
+    /// this returns false: a call may be waiting for the cluster, or for a request that has not been received.
+    pub fn quiesce(&self, limit: Duration) -> bool {
+        let attempt = self.gate.attempt();
+        let is_quiesced = poll(LOCK_SUSPEND_TIMEOUT, || !self.calls.suspend(opcode::SETLKW, attempt))
+            && poll(limit, || {
+                self.calls.suspend(opcode::READ, attempt);
+                self.gate.close()
+            });
+        if !is_quiesced {
+            self.resume();
+        }
+        is_quiesced
     }
 
-    fn work(self: &Arc<Self>) -> Result<Option<StopReason>> {
+    /// Undoes [`Self::quiesce`].
+    pub fn resume(&self) {
+        self.calls.end_handover();
+        self.gate.open();
+    }
+
+    /// Starts a thread that has been counted: as a receiver, or to serve the request in `inherited`.
+    fn spawn(self: &Arc<Self>, inherited: Option<Slot>) -> std::io::Result<()> {
+        let workers = self.clone();
+        std::thread::Builder::new().name("fuse".into()).spawn(move || workers.run(inherited)).map(drop)
+    }
+
+    fn run(self: &Arc<Self>, inherited: Option<Slot>) {
+        let is_receiver = inherited.as_ref().is_none_or(|slot| {
+            self.finish_suspended(slot, self.serve_again(slot));
+            self.rejoin_receivers()
+        });
+        let mut slot =
+            inherited.or_else(|| self.counts.lock().free_slots.pop()).expect("one for each thread");
+        if is_receiver && let Err(error) = self.work(&mut slot) {
+            let _ = self.end.send(if error == Errno::NODEV {
+                Event::Unmounted
+            } else {
+                Event::Failed(error.into())
+            });
+        }
+        self.gate.end_serving(&slot);
+        let mut counts = self.counts.lock();
+        counts.free_slots.push(slot);
+        counts.threads -= 1;
+    }
+
+    fn work(self: &Arc<Self>, slot: &mut Slot) -> Result<()> {
         while self.await_request() {
             let mut buffer = self.memory.buffers.take()?;
-            let received = self.device.receive(&mut buffer);
+            let received = self.gate.receive(slot, |slot| self.device.receive(slot, &mut buffer));
             self.readers.fetch_sub(1, SeqCst);
-            let Some(length) = received? else { return Ok(Some(StopReason::Unmounted)) };
+            let Some(length) = received? else {
+                self.gate.end_serving(slot);
+                continue;
+            };
             let request = Request::parse(&buffer[..length])?;
             let header = request.header;
             self.note_request(request);
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
-            self.serve(header, held);
+            self.finish_suspended(slot, self.serve(header, held));
             if !self.rejoin_receivers() {
                 break;
             }
         }
-        Ok(None)
+        Ok(())
+    }
+
+    /// Serves a suspended request again each time that a handover is called off.
+    fn finish_suspended(&self, slot: &Slot, mut suspended_by: Option<u64>) {
+        self.gate.end_serving(slot);
+        while let Some(attempt) = suspended_by {
+            self.gate.await_end_of(attempt);
+            suspended_by = self.serve_again(slot);
+            self.gate.end_serving(slot);
+        }
+    }
+
+    /// Serves the request in `slot`, which has been received before, unless it has been answered.
+    fn serve_again(&self, slot: &Slot) -> Option<u64> {
+        self.gate.begin_serving(slot);
+        let request = slot.reclaim(&self.device)?;
+        let Some(bytes) = slot.repeatable_request() else {
+            self.fail_inherited(request);
+            return None;
+        };
+        self.serve(request.header, HeldRequest::Copied(bytes.to_vec()))
+    }
+
+    /// Answers a request that a dead process may have carried out, so that it takes effect at most once.
+    fn fail_inherited(&self, request: Request) {
+        let InHeader { opcode, pid, unique, .. } = request.header;
+        tracing::warn!(opcode, pid, "a call fails with EIO, because the process that was serving it died");
+        let call = self.calls.begin(request.header);
+        // This fails only if the caller is being killed, the mount is closing, or the file is gone.
+        let _ = call.as_ref().map(|call| call.interrupt.guard(|| self.adapter.fence_inherited(request)));
+        self.calls.metrics.failed(Errno::IO);
+        self.device.reply(unique, Err(Errno::IO));
     }
 
     /// A file's first few small reads or writes belong to the burst that opened it. Spinning slows longer streams.
@@ -177,12 +265,17 @@ impl Workers {
         true
     }
 
-    fn serve(&self, header: InHeader, held: HeldRequest) {
+    /// If the request was suspended instead of answered, returns the attempt at a handover that did so.
+    fn serve(&self, header: InHeader, held: HeldRequest) -> Option<u64> {
         let Some(mut call) = self.calls.begin(header) else {
-            return self.device.reply(header.unique, Err(Errno::NOTCONN));
+            self.device.reply(header.unique, Err(Errno::NOTCONN));
+            return None;
         };
         let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
             let mut request = Request::parse(bytes)?;
+            if call.must_not_wait {
+                request.header.opcode = opcode::SETLK;
+            }
             if header.opcode != opcode::INTERRUPT {
                 let reply_early = |bytes: &[u8]| self.device.reply(header.unique, Ok(&[bytes]));
                 return call
@@ -194,11 +287,18 @@ impl Workers {
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
+        if answer.is_err()
+            && matches!(header.opcode, opcode::READ | opcode::SETLKW)
+            && let Some(attempt) = call.suspended_by()
+        {
+            return Some(attempt);
+        }
         match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => self.device.reply(header.unique, Err(errno)),
         }
+        None
     }
 
     fn stop_receiving(self: &Arc<Self>) {
@@ -207,7 +307,7 @@ impl Workers {
             counts.receivers -= 1;
         } else if self.receiver_wanted.notify_one() {
             // A parked thread becomes the receiver.
-        } else if counts.threads < MAX_THREADS && self.spawn().is_ok() {
+        } else if counts.threads < MAX_THREADS && self.spawn(None).is_ok() {
             counts.threads += 1;
         } else {
             counts.receivers = 0;
@@ -227,8 +327,18 @@ impl Workers {
     /// Sleeps until a receiver is needed, and returns true, or until the idle timeout.
     fn park(&self, counts: &mut MutexGuard<'_, ThreadCounts>) -> bool {
         // These waits never wake by chance, and one that `notify_one` counted does not time out.
-        let is_woken = !self.receiver_wanted.wait_for(counts, IDLE_TIMEOUT).timed_out();
-        counts.threads -= usize::from(!is_woken);
-        is_woken
+        !self.receiver_wanted.wait_for(counts, IDLE_TIMEOUT).timed_out()
     }
+}
+
+/// Returns whether `is_done` became true within `limit`.
+fn poll(limit: Duration, is_done: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !is_done() {
+        if began.elapsed() > limit {
+            return false;
+        }
+        std::thread::sleep(QUIESCE_POLL_INTERVAL);
+    }
+    true
 }

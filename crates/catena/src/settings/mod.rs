@@ -34,6 +34,7 @@ const SHARED_KEYS: [&str; 6] =
 #[derive(Default)]
 pub struct Settings {
     pub path: PathBuf,
+    pub text: String,
     /// Those above all sections come first.
     entries: Vec<Entry>,
 }
@@ -48,9 +49,9 @@ impl Settings {
     /// Reads the `named` file, which must exist, or else the default file, which may be missing.
     pub fn load(named: Option<&Path>, program: &Command) -> Result<Self> {
         let path = named.unwrap_or(DEFAULT_PATH.as_ref());
-        match std::fs::read_to_string(path) {
+        match catena_mount::inherited_settings().map_or_else(|| std::fs::read_to_string(path), Ok) {
             Err(error) if named.is_none() && error.kind() == std::io::ErrorKind::NotFound => {
-                Ok(Self { path: path.into(), entries: Vec::new() })
+                Ok(Self { path: path.into(), ..Self::default() })
             }
             text => {
                 Self::parse(path, &text.with_context(|| format!("cannot read {}", path.display()))?, program)
@@ -90,7 +91,7 @@ impl Settings {
             table.iter().try_for_each(|(key, value)| add(Some(section), key, value.get_ref()))?;
         }
         entries.sort_by_key(|entry| entry.section.is_some());
-        Ok(Self { path: path.into(), entries })
+        Ok(Self { path: path.into(), text: text.into(), entries })
     }
 
     /// What the file gives `key` in that section, or above all sections.

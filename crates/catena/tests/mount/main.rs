@@ -13,6 +13,7 @@ mod removals;
 mod renames;
 mod stale_size;
 mod subdirectories;
+mod supervisor;
 mod whole_calls;
 
 use std::fs::{File, OpenOptions};

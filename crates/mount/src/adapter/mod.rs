@@ -171,6 +171,17 @@ impl Adapter {
         }))
     }
 
+    /// Waits until a change that a dead process was serving can no longer take effect, so that it cannot overtake what
+    /// its caller does after the error.
+    pub fn fence_inherited(&self, Request { header, mut arguments }: Request) -> Result<()> {
+        let written = match header.opcode {
+            opcode::WRITE | opcode::FALLOCATE => arguments.take()?,
+            opcode::COPY_FILE_RANGE => arguments.take::<CopyFileRangeIn>()?.target,
+            _ => return self.client.await_takeover(self.nodes.inode(header.node)).errno(),
+        };
+        self.client.fail_interrupted_write(Handle(written)).errno()
+    }
+
     fn forget(&self, node: u64, lookups: u64) {
         let inode = self.nodes.inode(node);
         self.files.forget(node, lookups);

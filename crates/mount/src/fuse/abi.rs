@@ -6,6 +6,10 @@ pub const MAJOR: u32 = 7;
 pub const MINOR: u32 = 39;
 /// Linux 3.15; the structures below have had their sizes since.
 pub const MIN_MINOR: u32 = 23;
+/// Linux 5.2, in which `Device::reclaim` works.
+pub const RECLAIM_MINOR: u32 = 31;
+/// Set in a request's number, it names the `INTERRUPT` for that request.
+pub const INTERRUPT_BIT: u64 = 1;
 
 pub mod opcode {
     pub const LOOKUP: u32 = 1;
@@ -99,7 +103,7 @@ macro_rules! structures {
 }
 
 structures! {
-    InHeader = 40 { _length: u32, opcode: u32, unique: u64, node: u64, uid: u32, gid: u32, pid: u32, _pad: u32 }
+    InHeader = 40 { length: u32, opcode: u32, unique: u64, node: u64, uid: u32, gid: u32, pid: u32, _pad: u32 }
     OutHeader = 16 { length: u32, error: i32, unique: u64 }
 
     InitIn = 16 { major: u32, minor: u32, max_readahead: u32, flags: u32 }

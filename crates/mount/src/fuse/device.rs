@@ -1,18 +1,20 @@
-//! The connection to the kernel: one `read` for each request, one `writev` for each reply.
+//! The connection to the kernel: one `readv` for each request, one `writev` for each reply.
 
-use std::io::IoSlice;
+use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, Result};
+use rustix::io::{Errno, Result, retry_on_intr};
 use rustix::param::page_size;
+use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::Request;
 use super::abi::capability::*;
 use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, StoreOut, opcode};
+use super::slots::Slot;
 
 /// The longest read or write that arrives whole, and so is atomic in each chunk.
 pub const MAX_DATA_BYTES: usize = 16 << 20;
@@ -43,15 +45,31 @@ const WANTED: u64 = ASYNC_READ
 /// An open `/dev/fuse` whose protocol has been negotiated.
 pub struct Device {
     descriptor: OwnedFd,
+    negotiated: Negotiated,
+}
+
+/// What was agreed with the kernel at mount time. The supervisor tells each serving process, of any later release too.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Negotiated {
+    minor: u32,
+    /// The `FUSE_*` flags. A later release must not rely on one that is missing here.
+    #[serde(default)]
+    capabilities: u64,
     max_request_pages: usize,
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
+    }
 }
 
 impl Device {
     /// Answers the kernel's first request. `page_limit` is what `raise_page_limit` gave before mounting.
     pub(super) fn negotiate(descriptor: OwnedFd, page_limit: usize) -> anyhow::Result<Self> {
-        let mut device = Self { descriptor, max_request_pages: UNNEGOTIATED_PAGES };
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
-        let length = device.receive(&mut buffer)?.context("unmounted before the first request")?;
+        let length = retry_on_intr(|| rustix::io::read(&descriptor, &mut buffer[..]))
+            .context("cannot read the kernel's first request")?;
         let Request { header, mut arguments } = Request::parse(&buffer[..length])?;
         let offer: InitIn = arguments.take()?;
         ensure!(
@@ -65,10 +83,12 @@ impl Device {
         let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & WANTED;
         let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
         warn_of_limits(agreed, pages);
-        device.max_request_pages = pages;
+        let minor = abi::MINOR.min(offer.minor);
+        let device =
+            Self::inherit(descriptor, Negotiated { minor, capabilities: agreed, max_request_pages: pages });
         let answer = InitOut {
             major: abi::MAJOR,
-            minor: abi::MINOR.min(offer.minor),
+            minor,
             max_readahead: offer.max_readahead,
             flags: agreed as u32,
             flags2: (agreed >> 32) as u32,
@@ -83,27 +103,56 @@ impl Device {
         Ok(device)
     }
 
+    /// A device that another process has negotiated.
+    pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
+        Self { descriptor, negotiated }
+    }
+
+    pub fn negotiated(&self) -> Negotiated {
+        self.negotiated
+    }
+
     #[cfg(any(test, fuzzing))]
     pub fn null() -> std::io::Result<Self> {
-        Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), max_request_pages: wanted_pages() })
+        let negotiated = Negotiated { max_request_pages: wanted_pages(), ..Negotiated::default() };
+        Ok(Self::inherit(std::fs::File::open("/dev/null")?.into(), negotiated))
     }
 
     /// When the kernel splits a write into several requests, all but the last are at least this long. Half is
     /// allowed for the pages that the segments of a vector fill only in part.
     pub fn min_part_bytes(&self) -> u64 {
-        (self.max_request_pages / 2 * page_size()) as u64
+        (self.negotiated.max_request_pages / 2 * page_size()) as u64
     }
 
-    /// Waits for a request and returns its length, or `None` once the file system is unmounted.
-    pub fn receive(&self, buffer: &mut [u8]) -> Result<Option<usize>> {
-        loop {
-            match rustix::io::read(&self.descriptor, &mut *buffer) {
-                Ok(length) => return Ok(Some(length)),
-                Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
-                Err(Errno::INTR | Errno::AGAIN | Errno::NOENT) => {}
-                Err(error) => return Err(error),
+    /// Waits for a request, and returns its length. Its start is left in `slot` as well as in `buffer`. Returns `None` if
+    /// the wait was interrupted, and fails with `ENODEV` once the file system is unmounted.
+    pub fn receive(&self, slot: &mut Slot, buffer: &mut [u8]) -> Result<Option<usize>> {
+        let (start, rest) = buffer.split_at_mut(slot.bytes.len());
+        match rustix::io::readv(&self.descriptor, &mut [IoSliceMut::new(slot.bytes), IoSliceMut::new(rest)]) {
+            Ok(length) => {
+                let in_slot = length.min(start.len());
+                start[..in_slot].copy_from_slice(&slot.bytes[..in_slot]);
+                Ok(Some(length))
             }
+            Err(Errno::INTR | Errno::AGAIN | Errno::NOENT) => Ok(None),
+            Err(Errno::CONNABORTED) => Err(Errno::NODEV),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Whether the kernel supports [`Self::reclaim`].
+    pub fn can_reclaim(&self) -> bool {
+        self.negotiated.minor >= abi::RECLAIM_MINOR
+    }
+
+    /// Returns whether a request that was received earlier, by any process, still waits for its reply. If its caller has
+    /// had a signal, the kernel sends the `INTERRUPT` again.
+    ///
+    /// This answers the request's `INTERRUPT` with `EAGAIN`. The kernel gives `ENOENT` if it has no such request, and
+    /// `EINVAL` if the request has not been interrupted.
+    pub fn reclaim(&self, unique: u64) -> bool {
+        let outcome = self.send(unique | abi::INTERRUPT_BIT, -libc::EAGAIN, &[]);
+        matches!(outcome, Ok(()) | Err(Errno::INVAL))
     }
 
     /// Whether `receive` would return at once.

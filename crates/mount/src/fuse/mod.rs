@@ -8,9 +8,10 @@ mod device;
 mod mount_point;
 mod read_ahead;
 mod request;
+pub mod slots;
 
 pub use deadline::with_deadline;
-pub use device::{Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, wanted_pages};
-pub use mount_point::{MountPoint, check_device};
+pub use device::{Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, wanted_pages};
+pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPE, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
@@ -20,7 +21,11 @@ use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
-const FILE_SYSTEM_TYPE: &str = "fuse.catena";
+pub const FILE_SYSTEM_TYPE: &str = "fuse.catena";
+
+/// The major and minor number that identify a mount on its host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DeviceNumber(pub u32, pub u32);
 
 /// A directory that is fit to mount on.
 pub struct MountPoint {
@@ -71,13 +76,20 @@ impl MountPoint {
 }
 
 impl Mounted {
+    /// Sends no request to the mount.
+    pub fn device_number(&self) -> std::io::Result<DeviceNumber> {
+        let path = self.0.as_deref().ok_or(Errno::NOENT)?;
+        let root = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        Ok(DeviceNumber(root.stx_dev_major, root.stx_dev_minor))
+    }
+
     pub fn read_ahead_setting(&self) -> Option<ReadAheadSetting> {
         let complain = |error: &std::io::Error| {
             tracing::info!(
                 "page faults in all files will read the same amount, as read_ahead_kb cannot be set: {error}"
             )
         };
-        ReadAheadSetting::open(self.0.as_deref()?).inspect_err(complain).ok()
+        self.device_number().and_then(ReadAheadSetting::open).inspect_err(complain).ok()
     }
 
     /// Someone else has unmounted it, and another file system may be there by now.

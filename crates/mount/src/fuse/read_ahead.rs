@@ -2,19 +2,30 @@
 
 use std::fs::File;
 use std::io::{Error, Result};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use super::DeviceNumber;
 
 /// How much the kernel reads around a page fault, in the files that are opened from now on.
 pub struct ReadAheadSetting(File);
 
+impl From<OwnedFd> for ReadAheadSetting {
+    fn from(descriptor: OwnedFd) -> Self {
+        Self(descriptor.into())
+    }
+}
+
+impl AsFd for ReadAheadSetting {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl ReadAheadSetting {
-    /// Fails without root, or if `/sys` is read-only. Sends no request to the mount.
-    pub(super) fn open(mount_point: &Path) -> Result<Self> {
-        let root = statx(CWD, mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        let path = format!("/sys/class/bdi/{}:{}/read_ahead_kb", root.stx_dev_major, root.stx_dev_minor);
+    /// Fails without root, or if `/sys` is read-only.
+    pub(super) fn open(DeviceNumber(major, minor): DeviceNumber) -> Result<Self> {
+        let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
         File::options().read(true).write(true).open(path).map(Self)
     }
 

@@ -1,0 +1,82 @@
+//! Request slots: shared memory in which the kernel itself records each request that it hands out.
+//!
+//! A request that a process has read waits for its reply for ever, even if that process dies. So each thread reads with
+//! `readv`, and its slot comes first. The request's header and arguments are then in the slot by the time the kernel
+//! regards it as read, and a successor finds them there. Slots are never cleared: the successor asks the kernel which
+//! of the requests are still unanswered.
+//!
+//! The next release reads this file, so its layout never changes.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use memmap2::MmapMut;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+
+use super::abi::opcode::*;
+use super::{Device, Request};
+
+/// One for each thread.
+pub const SLOT_COUNT: usize = 4096;
+/// Enough for the whole of every request that may be repeated. The longest has one name of 255 bytes.
+const SLOT_BYTES: usize = 512;
+
+/// Holds the start of the last request that was received into it.
+pub struct Slot {
+    /// Its position in the file.
+    pub index: usize,
+    pub(super) bytes: &'static mut [u8],
+}
+
+pub fn create_file() -> io::Result<OwnedFd> {
+    let file = memfd_create("catena-requests", MemfdFlags::CLOEXEC)?;
+    ftruncate(&file, (SLOT_COUNT * SLOT_BYTES) as u64)?;
+    Ok(file)
+}
+
+/// Maps the file for the rest of this process's life.
+pub fn open(file: &OwnedFd) -> io::Result<Vec<Slot>> {
+    // SAFETY: the supervisor gives the file to one process at a time, and neither maps nor truncates it.
+    let map = Box::leak(Box::new(unsafe { MmapMut::map_mut(file)? }));
+    let mut slots = Vec::from_iter(
+        map.chunks_exact_mut(SLOT_BYTES).enumerate().map(|(index, bytes)| Slot { index, bytes }),
+    );
+    // A page fault in the kernel's copy would fail the request if this process were being killed at that moment.
+    for slot in &mut slots {
+        slot.bytes[0] = std::hint::black_box(slot.bytes[0]);
+    }
+    Ok(slots)
+}
+
+impl Slot {
+    /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].
+    pub fn reclaim(&self, device: &Device) -> Option<Request<'_>> {
+        let request = Request::parse(self.bytes).ok()?;
+        let takes_reply = !matches!(request.header.opcode, 0 | FORGET | BATCH_FORGET | INTERRUPT);
+        (takes_reply && device.reclaim(request.header.unique)).then_some(request)
+    }
+
+    /// The whole request, if serving it a second time can do no harm.
+    ///
+    /// `FSYNC` is not repeated: the first attempt may have used up an error that is reported only once.
+    pub fn repeatable_request(&self) -> Option<&[u8]> {
+        let header = Request::parse(self.bytes).ok()?.header;
+        let changes_nothing = matches!(
+            header.opcode,
+            LOOKUP
+                | GETATTR
+                | READLINK
+                | READ
+                | READDIR
+                | STATFS
+                | GETXATTR
+                | LISTXATTR
+                | GETLK
+                | FSYNCDIR
+                | IOCTL
+        );
+        let is_idempotent =
+            matches!(header.opcode, OPEN | OPENDIR | FLUSH | RELEASE | RELEASEDIR | SETLK | SETLKW);
+        self.bytes.get(..header.length as usize).filter(|_| changes_nothing || is_idempotent)
+    }
+}

@@ -1,0 +1,117 @@
+//! Stops the workers for a handover, and lets them go on if it is called off.
+//!
+//! Invariant: once [`Gate::close`] has returned true, no worker receives or serves a request until [`Gate::open`].
+//! A worker publishes what it is about to do before it looks at the gate, and `close` shuts the gate before it looks at
+//! the workers, so one of them sees the other.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::fuse::slots::{SLOT_COUNT, Slot};
+
+/// A worker's activity is one of these, or its thread ID while it may be blocked in reading the device.
+const IDLE: i32 = 0;
+const SERVING: i32 = -1;
+/// Wakes a worker that is blocked in reading the device. Its default action is to do nothing.
+const WAKE_SIGNAL: i32 = libc::SIGURG;
+
+/// See the module's description.
+pub struct Gate {
+    is_closed: AtomicBool,
+    /// By slot.
+    activities: Box<[AtomicI32]>,
+    /// How often the gate has been opened. Held while signals are sent.
+    openings: Mutex<u64>,
+    opened: Condvar,
+}
+
+impl Gate {
+    pub fn new() -> io::Result<Self> {
+        extern "C" fn do_nothing(_: i32) {}
+        // SAFETY: all zeros is a valid `sigaction`, and the handler does nothing. It must lack `SA_RESTART`, which
+        // `signal_hook` always sets.
+        let status = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = do_nothing as *const () as usize;
+            libc::sigaction(WAKE_SIGNAL, &action, std::ptr::null_mut())
+        };
+        if status != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let activities = (0..SLOT_COUNT).map(|_| AtomicI32::new(IDLE)).collect();
+        Ok(Self {
+            is_closed: AtomicBool::new(false),
+            activities,
+            openings: Mutex::new(0),
+            opened: Condvar::new(),
+        })
+    }
+
+    /// Waits until the gate is open, and runs `receive`, which a signal may interrupt. The worker then counts as
+    /// serving.
+    pub fn receive<T>(&self, slot: &mut Slot, receive: impl FnOnce(&mut Slot) -> T) -> T {
+        thread_local!(static THREAD: i32 = rustix::thread::gettid().as_raw_pid());
+        self.enter(slot, THREAD.with(|thread| *thread));
+        let received = receive(slot);
+        self.activities[slot.index].store(SERVING, SeqCst);
+        if self.is_closed.load(SeqCst) {
+            // A signal may be on its way. Take it now, rather than in a system call that does not expect it.
+            drop(self.openings.lock());
+            std::thread::yield_now();
+        }
+        received
+    }
+
+    /// Waits until the gate is open. The worker then counts as serving.
+    pub fn begin_serving(&self, slot: &Slot) {
+        self.enter(slot, SERVING);
+    }
+
+    pub fn end_serving(&self, slot: &Slot) {
+        self.activities[slot.index].store(IDLE, SeqCst);
+    }
+
+    fn enter(&self, slot: &Slot, activity: i32) {
+        loop {
+            self.activities[slot.index].store(activity, SeqCst);
+            if !self.is_closed.load(SeqCst) {
+                return;
+            }
+            self.end_serving(slot);
+            self.opened.wait_while(&mut self.openings.lock(), |_| self.is_closed.load(SeqCst));
+        }
+    }
+
+    /// Shuts the gate, wakes the receivers, and returns whether all workers are idle. Call it until they are.
+    pub fn close(&self) -> bool {
+        let _openings = self.openings.lock();
+        self.is_closed.store(true, SeqCst);
+        let mut is_idle = true;
+        for activity in self.activities.iter().map(|activity| activity.load(SeqCst)) {
+            is_idle &= activity == IDLE;
+            if activity > 0 {
+                // SAFETY: the call takes no pointer, and can reach only threads of this process.
+                unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), activity, WAKE_SIGNAL) };
+            }
+        }
+        is_idle
+    }
+
+    pub fn open(&self) {
+        let mut openings = self.openings.lock();
+        self.is_closed.store(false, SeqCst);
+        *openings += 1;
+        self.opened.notify_all();
+    }
+
+    /// Identifies the present attempt at a handover, which ends when the gate is next opened.
+    pub fn attempt(&self) -> u64 {
+        *self.openings.lock()
+    }
+
+    pub fn await_end_of(&self, attempt: u64) {
+        self.opened.wait_while(&mut self.openings.lock(), |openings| *openings == attempt);
+    }
+}

@@ -1,0 +1,251 @@
+//! A serving process: connects to the cluster, takes the mount over from its predecessor, and serves until its
+//! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
+
+use std::os::fd::OwnedFd;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, channel, sync_channel};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use catena_client::{Client, Interrupt};
+use catena_monitor::Identity;
+use catena_recovery::RecoveryTable;
+use catena_types::Buffer;
+use catena_wire::Credentials;
+use rustix::process::Signal;
+use signal_hook::iterator::Signals;
+
+use crate::adapter::Adapter;
+use crate::calls::Calls;
+use crate::fuse::{Device, ReadAheadSetting, slots};
+use crate::memory::Memory;
+use crate::root::Root;
+use crate::supervisor::protocol::{Channel, MountOptions, Order, RESTART, Report};
+use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
+use crate::workers::Workers;
+use crate::{Config, metrics};
+
+/// How long buffered writes may take to become durable before a handover. Calls go on meanwhile.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for the few writes that remain once the workers have quiesced. Calls wait meanwhile.
+const LAST_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long to keep trying for a moment without calls in flight.
+const QUIESCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long one attempt may hold up new calls. The first attempts are the shortest.
+const MIN_QUIESCE_STALL: Duration = Duration::from_millis(250);
+const MAX_QUIESCE_STALL: Duration = Duration::from_millis(600);
+/// Between two attempts, calls are served for this long.
+const QUIESCE_RETRY_PAUSE: Duration = Duration::from_millis(300);
+
+/// What the main thread waits for.
+pub enum Event {
+    Ordered(Order, Vec<OwnedFd>),
+    Unmounted,
+    Failed(std::io::Error),
+}
+
+/// The connection to the supervisor.
+struct Link {
+    channel: Arc<Channel>,
+    events: Receiver<Event>,
+    sender: SyncSender<Event>,
+}
+
+struct Server {
+    client: Client,
+    table: RecoveryTable,
+    workers: Arc<Workers>,
+    _root: Root,
+}
+
+/// `role` is the value of `ROLE_VARIABLE`, and `settings` the text of the configuration file.
+pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
+    let link = Link::open()?;
+    if role == RESTART {
+        // Calls wait while the cluster cannot be reached, as they would have without the crash.
+        config.client.wait_seconds = u32::MAX;
+    }
+    let server = Server::start(config, settings, &link)?;
+    link.report(Report::Serving {})?;
+    loop {
+        match link.events.recv()? {
+            Event::Ordered(Order::HandOver {}, _) => match server.hand_over() {
+                Ok(()) => return link.report(Report::HandedOver {}),
+                Err(error) => link.report(Report::StillServing { reason: format!("{error:#}") })?,
+            },
+            Event::Ordered(Order::Stop {}, _) => return server.stop(),
+            Event::Ordered(order, _) => bail!("the supervisor has sent {order:?} out of turn"),
+            Event::Unmounted => return link.report(Report::Unmounted {}).and_then(|()| server.stop()),
+            Event::Failed(error) => return Err(error).context("cannot read from /dev/fuse"),
+        }
+    }
+}
+
+impl Server {
+    fn start(config: Config, settings: String, link: &Link) -> Result<Self> {
+        catena_wire::prioritise_connections();
+        let call_bytes = (config.call_memory_mib as usize) << 20;
+        let zero_copy_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
+        Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
+        let prepared = Client::prepare(catena_client::Config { is_mount: true, ..config.client.clone() })
+            .context("cannot reach the cluster")?;
+        let credentials = Credentials::load(&config.client.credentials)?;
+        let options = MountOptions {
+            cluster: credentials.cluster().to_string(),
+            subdir: config.subdir.clone(),
+            read_only: config.read_only || credentials.claims().scope.is_read_only(),
+            max_request_kib: config.max_request_kib,
+        };
+        let calls = Arc::new(Calls::default());
+        let measured = serve_metrics(&config, credentials, calls.clone())?;
+        link.report(Report::Prepared { options, settings, proc_id: proc_id() })?;
+
+        let table = link.await_table()?;
+        let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
+        let root = Root::find(&client, &config.subdir, &table)?;
+        measured.get_or_init(|| client.clone());
+        link.report(Report::Resumed {})?;
+
+        let (device, slots, read_ahead) = link.await_device()?;
+        let (device, copy_bytes) = (Arc::new(device), (config.mapping_copies_mib as usize) << 20);
+        let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
+        adapter.set_root(root.inode);
+        let memory = Memory::new(call_bytes, zero_copy_bytes);
+        let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
+        Ok(Self { client, table, workers, _root: root })
+    }
+
+    /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
+    fn hand_over(&self) -> Result<()> {
+        let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
+            .with_context(|| format!("buffered writes did not become durable within {FLUSH_TIMEOUT:?}"))?;
+        self.workers.adapter.prepare_hand_over();
+        let quiesced_at = self.quiesce()?;
+        self.save_and_close().inspect_err(|_| self.workers.resume())?;
+        tracing::info!("handed over, {:?} after the last call", quiesced_at.elapsed());
+        Ok(())
+    }
+
+    fn quiesce(&self) -> Result<Instant> {
+        let began = Instant::now();
+        while !self.workers.quiesce(MAX_QUIESCE_STALL.min(MIN_QUIESCE_STALL + began.elapsed() / 5)) {
+            if began.elapsed() > QUIESCE_TIMEOUT {
+                bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`");
+            }
+            tracing::info!("calls in flight delay the handover");
+            std::thread::sleep(QUIESCE_RETRY_PAUSE);
+        }
+        Ok(Instant::now())
+    }
+
+    fn save_and_close(&self) -> Result<()> {
+        let _records = self.workers.adapter.hand_over()?;
+        with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over()).with_context(|| {
+            format!("the last writes did not become durable within {LAST_FLUSH_TIMEOUT:?}")
+        })?;
+        self.table.close();
+        Ok(())
+    }
+
+    fn stop(&self) -> Result<()> {
+        self.workers.stop();
+        self.client.shutdown().context("unmounted, but some writes that were never synced are lost")
+    }
+}
+
+impl Drop for Server {
+    /// Dropping the fields would otherwise remove their records, which a successor needs.
+    fn drop(&mut self) {
+        self.table.close();
+    }
+}
+
+impl Link {
+    fn open() -> Result<Self> {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The kernel has named this process after the descriptor from which it was started.
+        rustix::thread::set_name(c"catena")?;
+        let (channel, (sender, events)) = (Arc::new(Channel::to_supervisor()?), sync_channel(1));
+        forward_orders(channel.clone(), sender.clone())?;
+        forward_signals(channel.clone())?;
+        Ok(Self { channel, events, sender })
+    }
+
+    fn report(&self, report: Report) -> Result<()> {
+        self.channel.send(&report, &[]).context("cannot reach the supervisor")
+    }
+
+    fn await_table(&self) -> Result<RecoveryTable> {
+        let Event::Ordered(Order::Resume { oom_score_adjustment }, descriptors) = self.events.recv()? else {
+            bail!("the supervisor has not sent the recovery table");
+        };
+        if let Some(adjustment) = oom_score_adjustment {
+            let _ = std::fs::write(OOM_SCORE_FILE, adjustment.to_string());
+        }
+        let file = descriptors.into_iter().next().context("the recovery table is missing")?;
+        RecoveryTable::open(file).context("cannot open the recovery table")
+    }
+
+    fn await_device(&self) -> Result<(Device, Vec<slots::Slot>, Option<ReadAheadSetting>)> {
+        let Event::Ordered(Order::Serve { negotiated }, descriptors) = self.events.recv()? else {
+            bail!("the supervisor has not sent /dev/fuse");
+        };
+        let mut descriptors = descriptors.into_iter();
+        let (device, slots) = descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
+        let slots = slots::open(&slots).context("cannot map the request slots")?;
+        Ok((Device::inherit(device, negotiated), slots, descriptors.next().map(Into::into)))
+    }
+}
+
+fn forward_orders(channel: Arc<Channel>, events: SyncSender<Event>) -> std::io::Result<()> {
+    let forward = move || {
+        while let Ok((order, descriptors)) = channel.receive() {
+            let _ = events.send(Event::Ordered(order, descriptors));
+        }
+        // The supervisor has died, perhaps before the parent-death signal was set.
+        std::process::exit(1)
+    };
+    std::thread::Builder::new().name("orders".into()).spawn(forward).map(drop)
+}
+
+/// A signal means the same to both processes, and one that reaches both, as from a terminal, counts once.
+fn forward_signals(channel: Arc<Channel>) -> std::io::Result<()> {
+    let mut signals = Signals::new(STOP_SIGNALS)?;
+    let forward = move || {
+        let mut signals = signals.forever();
+        signals.next();
+        let _ = channel.send(&Report::StopRequested {}, &[]);
+        if let Some(signal) = signals.next() {
+            exit_at_once(signal);
+        }
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(forward).map(drop)
+}
+
+/// Starts early, so that a wrong address stops a new process before it takes over. The client is added later.
+fn serve_metrics(
+    config: &Config,
+    credentials: Credentials,
+    calls: Arc<Calls>,
+) -> Result<Arc<OnceLock<Client>>> {
+    let client = Arc::new(OnceLock::new());
+    let (measured, identity) =
+        (client.clone(), Identity { role: "mount", credentials, etcd_certificate: None });
+    config.monitor.serve(identity, move |encoder| {
+        measured.get().into_iter().for_each(|client| metrics::measure(&calls, client, encoder));
+    })?;
+    Ok(client)
+}
+
+fn proc_id() -> Option<u32> {
+    std::fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()
+}
+
+/// Interrupts the client's waits inside `work` once `limit` has passed.
+fn with_timeout<T>(limit: Duration, work: impl FnOnce() -> catena_client::Result<T>) -> Result<T> {
+    let (interrupt, (_running, ended)) = (Interrupt::default(), channel::<()>());
+    let raised = interrupt.clone();
+    let watch = move || (ended.recv_timeout(limit) == Err(RecvTimeoutError::Timeout)).then(|| raised.raise());
+    std::thread::Builder::new().name("timeout".into()).spawn(watch)?;
+    interrupt.guard(work).map_err(|error| anyhow!(error))
+}

@@ -1,0 +1,345 @@
+//! The supervisor: the process that keeps a mount alive while the processes that serve it come and go.
+//!
+//! It mounts, and holds `/dev/fuse`, the recovery table and the request slots. While it holds `/dev/fuse`, calls wait
+//! for a serving process instead of failing. It is on no request's path and never talks to the cluster, so it has
+//! little reason to crash or to be upgraded.
+//!
+//! Invariant: at most one serving process has been given the recovery table and can still run.
+
+mod backoff;
+mod control;
+mod process;
+pub mod protocol;
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use catena_recovery::RecoveryTable;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use self::backoff::Backoff;
+use self::control::{Caller, Listener};
+pub use self::control::{Remount, RunningMount};
+use self::process::{Ending, Event, Process, Program};
+use self::protocol::{FIRST, MountOptions, Order, REPLACEMENT, RESTART, Report};
+use crate::fuse::{Device, MountPoint, Mounted, ReadAheadSetting, slots};
+
+/// The signals that unmount.
+pub const STOP_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
+pub const OOM_SCORE_FILE: &str = "/proc/self/oom_score_adj";
+/// How long a replacement may take to reach the cluster. The old process serves meanwhile.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Mounts, calls `on_ready`, and keeps a serving process running until the file system is unmounted or a signal
+/// arrives.
+pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> Result<()> {
+    let mount_point = MountPoint::prepare(path)?;
+    let mut supervisor = Supervisor::new(pid_file)?;
+    let mut process = Process::start(Program::current()?, FIRST)?;
+    let options = supervisor.await_prepared(&mut process, || Ok(()))?;
+    supervisor.resume(&mut process)?;
+    let mut mount = Mount::new(mount_point, options)?;
+    supervisor.serve(&mut process, &mount)?;
+    tracing::info!("mounted on {}", path.display());
+    on_ready();
+
+    let supervised = supervisor.supervise(&mut process, &mut mount);
+    mount.mounted = None;
+    supervised?;
+    supervisor.stop(&mut process)?;
+    tracing::info!("unmounted {}", path.display());
+    Ok(())
+}
+
+/// What the supervisor holds for the kernel's side of the mount.
+struct Mount {
+    /// Dropping it unmounts.
+    mounted: Option<Mounted>,
+    device: Device,
+    read_ahead: Option<ReadAheadSetting>,
+    listener: Listener,
+    options: MountOptions,
+}
+
+impl Mount {
+    fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
+        let request_bytes = options.max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
+        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
+        let listener = Listener::bind(mounted.device_number()?).context("cannot open the control socket")?;
+        Ok(Self {
+            read_ahead: mounted.read_ahead_setting(),
+            mounted: Some(mounted),
+            device,
+            listener,
+            options,
+        })
+    }
+
+    fn check_options(&self, new: &MountOptions) -> Result<()> {
+        let old = &self.options;
+        for (is_same, name) in [
+            (old.cluster == new.cluster, "the cluster"),
+            (old.subdir == new.subdir, "subdir"),
+            (old.read_only == new.read_only, "read-only"),
+            (old.max_request_kib == new.max_request_kib, "max-request-kib"),
+        ] {
+            ensure!(is_same, "{name} cannot change while mounted; unmount, and mount again");
+        }
+        Ok(())
+    }
+
+    fn check_can_recover(&self) -> Result<()> {
+        ensure!(self.device.can_reclaim(), "replacing the serving process needs Linux 5.2 or later");
+        Ok(())
+    }
+}
+
+struct Supervisor {
+    table: OwnedFd,
+    slots: OwnedFd,
+    signals: Signals,
+    has_been_signalled: bool,
+    /// The mount must stop: a signal has come, here or to the serving process, or it has been unmounted.
+    is_stopping: bool,
+    is_unmounted: bool,
+    backoff: Backoff,
+    oom_score_adjustment: Option<i32>,
+    pid_file: Option<PathBuf>,
+}
+
+impl Supervisor {
+    fn new(pid_file: Option<PathBuf>) -> Result<Self> {
+        let oom_score = std::fs::read_to_string(OOM_SCORE_FILE).ok();
+        // Without the privilege for this, the supervisor is still a late choice, because it is small.
+        let _ = std::fs::write(OOM_SCORE_FILE, "-1000");
+        Ok(Self {
+            table: RecoveryTable::create_file()?,
+            slots: slots::create_file()?,
+            signals: Signals::new(STOP_SIGNALS)?,
+            has_been_signalled: false,
+            is_stopping: false,
+            is_unmounted: false,
+            backoff: Backoff::default(),
+            oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
+            pid_file,
+        })
+    }
+
+    /// Returns when the mount must stop, or with an error if the serving process cannot be restarted.
+    fn supervise(&mut self, process: &mut Process, mount: &mut Mount) -> Result<()> {
+        while !self.is_stopping {
+            match self.next_event(process) {
+                Some(Event::Ended) if self.is_stopping => {}
+                Some(Event::Ended) => self.restart(process, mount)?,
+                Some(Event::Reported(report)) => tracing::warn!("the serving process reports {report:?}"),
+                None if self.is_stopping => {}
+                None => {
+                    if let Some((caller, request)) = mount.listener.accept() {
+                        self.remount(process, mount, caller, &request)?;
+                    }
+                }
+            }
+        }
+        mount.mounted.take_if(|_| self.is_unmounted).into_iter().for_each(Mounted::forget);
+        Ok(())
+    }
+
+    /// Waits briefly, and takes note of every reason to stop.
+    fn next_event(&mut self, process: &mut Process) -> Option<Event> {
+        let event = process.next_event();
+        self.check_signals();
+        match event {
+            Some(Event::Reported(Report::StopRequested {})) => self.is_stopping = true,
+            Some(Event::Reported(Report::Unmounted {})) => {
+                (self.is_stopping, self.is_unmounted) = (true, true)
+            }
+            event => return event,
+        }
+        None
+    }
+
+    /// The first signal unmounts and flushes, which waits for the cluster. A second signal exits at once.
+    fn check_signals(&mut self) {
+        for signal in self.signals.pending() {
+            if std::mem::replace(&mut self.has_been_signalled, true) {
+                exit_at_once(signal);
+            }
+            self.is_stopping = true;
+        }
+    }
+
+    /// Waits for the next report, for as long as `go_on` succeeds. If the process ends instead, the error says how.
+    fn await_report(&mut self, process: &mut Process, go_on: impl Fn() -> Result<()>) -> Result<Report> {
+        loop {
+            match self.next_event(process) {
+                Some(Event::Reported(report)) => return Ok(report),
+                Some(Event::Ended) => bail!("{}", self.end(process)),
+                None if self.is_stopping => bail!("the mount was asked to stop"),
+                None => go_on()?,
+            }
+        }
+    }
+
+    fn end(&mut self, process: &mut Process) -> Ending {
+        let ending = process.end();
+        self.backoff.note_ending(ending.was_killed());
+        ending
+    }
+
+    fn await_prepared(
+        &mut self,
+        process: &mut Process,
+        go_on: impl Fn() -> Result<()>,
+    ) -> Result<MountOptions> {
+        match self.await_report(process, go_on)? {
+            Report::Prepared { options, settings, proc_id } => {
+                (process.program.settings, process.proc_id) = (settings, proc_id);
+                Ok(options)
+            }
+            report => Err(unexpected(&report)),
+        }
+    }
+
+    /// Gives the recovery table to a prepared process. Its predecessor must have ended.
+    fn resume(&mut self, process: &mut Process) -> Result<()> {
+        if let Some((path, id)) = self.pid_file.as_ref().zip(process.proc_id)
+            && let Err(error) = write_pid_file(path, id)
+        {
+            tracing::warn!("cannot write {}: {error}", path.display());
+        }
+        process
+            .order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &[self.table.as_fd()]);
+        match self.await_report(process, || Ok(()))? {
+            Report::Resumed {} => Ok(()),
+            report => Err(unexpected(&report)),
+        }
+    }
+
+    fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
+        descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
+        process.order(Order::Serve { negotiated: mount.device.negotiated() }, &descriptors);
+        match self.await_report(process, || Ok(()))? {
+            Report::Serving {} => {
+                self.backoff.note_serving(Instant::now());
+                Ok(())
+            }
+            report => Err(unexpected(&report)),
+        }
+    }
+
+    /// Starts the same program again until it serves, or the mount must stop. Fails once that seems hopeless.
+    fn restart(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        let mut failure = anyhow!("{}", self.end(process));
+        mount.check_can_recover().with_context(|| failure.to_string())?;
+        while !self.is_stopping {
+            let Some(pause) = self.backoff.next_pause(Instant::now()) else {
+                return Err(
+                    failure.context("the serving process keeps failing, so the file system was unmounted")
+                );
+            };
+            tracing::error!(
+                "{failure:#}; restarting it. Files with writes that were not synced will report EIO"
+            );
+            std::thread::sleep(pause);
+            let Err(error) = self.start_again(process, mount) else {
+                tracing::info!("the serving process has been restarted");
+                break;
+            };
+            process.end();
+            failure = error;
+            self.check_signals();
+        }
+        Ok(())
+    }
+
+    fn start_again(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        *process = Process::start(process.program.clone(), RESTART)?;
+        mount.check_options(&self.await_prepared(process, || Ok(()))?)?;
+        self.resume(process)?;
+        self.serve(process, mount)
+    }
+
+    /// Replaces the serving process, or leaves the old program serving. Fails only as [`Self::restart`] does.
+    fn remount(
+        &mut self,
+        process: &mut Process,
+        mount: &Mount,
+        caller: Caller,
+        request: &Remount,
+    ) -> Result<()> {
+        let outcome = self.replace(process, mount, request);
+        match &outcome {
+            Ok(()) => tracing::info!("{} now serves the mount", request.binary.display()),
+            Err(error) => tracing::warn!("the serving process was not replaced: {error:#}"),
+        }
+        let restarted = if process.has_ended() { self.restart(process, mount) } else { Ok(()) };
+        caller.answer(&outcome);
+        restarted
+    }
+
+    fn replace(&mut self, process: &mut Process, mount: &Mount, request: &Remount) -> Result<()> {
+        mount.check_can_recover()?;
+        let mut successor =
+            self.prepare_successor(process, mount, request).context("the new process did not start")?;
+        process.order(Order::HandOver {}, &[]);
+        match self.await_report(process, || Ok(())) {
+            Ok(Report::HandedOver {}) => {}
+            Ok(Report::StillServing { reason }) => bail!("the old process cannot hand over: {reason}"),
+            Ok(report) => return Err(unexpected(&report)),
+            Err(error) => return Err(error.context("the old process did not hand over")),
+        }
+        process.end();
+        let started = self.resume(&mut successor).and_then(|()| self.serve(&mut successor, mount));
+        started.context("the new process failed while taking over, so the old program runs again")?;
+        *process = successor;
+        Ok(())
+    }
+
+    fn prepare_successor(&mut self, process: &Process, mount: &Mount, request: &Remount) -> Result<Process> {
+        let mut arguments = process.program.arguments.clone();
+        let end_of_flags = arguments.iter().position(|argument| argument == "--").unwrap_or(arguments.len());
+        arguments.splice(end_of_flags..end_of_flags, request.flags.iter().map(Into::into));
+        let mut successor = Process::start(Program::open(&request.binary, arguments)?, REPLACEMENT)?;
+        let began = Instant::now();
+        let options = self.await_prepared(&mut successor, || {
+            ensure!(!process.has_event(), "the old process stopped meanwhile");
+            ensure!(began.elapsed() < PREPARE_TIMEOUT, "it did not reach the cluster in {PREPARE_TIMEOUT:?}");
+            Ok(())
+        })?;
+        mount.check_options(&options).map(|()| successor)
+    }
+
+    /// Has the serving process flush and exit, and returns its outcome.
+    fn stop(&mut self, process: &mut Process) -> Result<()> {
+        process.order(Order::Stop {}, &[]);
+        while !matches!(self.next_event(process), Some(Event::Ended)) {}
+        let ending = process.end();
+        match ending.status.map(|status| (status.into_raw(), status.code())) {
+            Some((0, _)) | None if ending.failure.is_none() => Ok(()),
+            // The serving process has had a second signal.
+            Some((_, Some(code @ 129..))) => std::process::exit(code),
+            _ => bail!("{ending}"),
+        }
+    }
+}
+
+pub fn exit_at_once(signal: i32) -> ! {
+    tracing::error!("stopping at once; writes that were never synced may be lost");
+    std::process::exit(128 + signal)
+}
+
+fn unexpected(report: &Report) -> anyhow::Error {
+    anyhow!("the serving process reports {report:?} out of turn")
+}
+
+fn write_pid_file(path: &Path, id: u32) -> std::io::Result<()> {
+    let mut draft = path.as_os_str().to_owned();
+    draft.push(".new");
+    std::fs::write(&draft, format!("{id}\n"))?;
+    std::fs::rename(draft, path)
+}

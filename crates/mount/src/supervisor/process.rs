@@ -1,0 +1,207 @@
+//! A serving process as its supervisor sees it: starting it, and learning that it has ended.
+//!
+//! `waitpid` cannot tell that a serving process has ended. One of its threads may be in the kernel, dropping a page
+//! whose read the process had received and never answered. That thread exits only once the successor has answered the
+//! read. So the supervisor looks in `/proc`, and goes on as soon as no thread can run the program any more.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::protocol::{Channel, Order, RESTART, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
+
+/// How long a signal or a death without a closed channel may go unnoticed.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What a serving process is started from.
+#[derive(Clone)]
+pub struct Program {
+    pub path: PathBuf,
+    /// Kept open, so that a restart runs the same release even if a package has replaced the file.
+    file: Arc<File>,
+    /// Without the program's name.
+    pub arguments: Vec<OsString>,
+    /// The configuration file's text. A restart uses it, as the file may have been edited since.
+    pub settings: String,
+}
+
+impl Program {
+    /// The supervisor's own binary and arguments.
+    pub fn current() -> Result<Self> {
+        let program = Self::open(Path::new("/proc/self/exe"), std::env::args_os().skip(1).collect())?;
+        Ok(Self { path: std::env::current_exe()?, ..program })
+    }
+
+    pub fn open(path: &Path, arguments: Vec<OsString>) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { path: path.into(), file: Arc::new(file), arguments, settings: String::new() })
+    }
+}
+
+/// What a serving process has done.
+#[derive(Debug)]
+pub enum Event {
+    Reported(Report),
+    /// It has exited or been killed.
+    Ended,
+}
+
+/// A serving process. Dropping it kills it.
+pub struct Process {
+    pub program: Program,
+    /// Known once it has reported [`Report::Prepared`].
+    pub proc_id: Option<u32>,
+    child: Option<Child>,
+    channel: Channel,
+    /// The reason from [`Report::Failed`].
+    failure: Option<String>,
+}
+
+/// How a serving process ended.
+pub struct Ending {
+    /// Unknown if the process cannot be waited for yet, and `/proc` does not say.
+    pub status: Option<ExitStatus>,
+    pub failure: Option<String>,
+}
+
+impl Process {
+    /// Must be called on the main thread, because the process is killed when the thread that started it ends.
+    pub fn start(program: Program, role: &str) -> Result<Self> {
+        let (channel, theirs) = Channel::pair()?;
+        let mut command = Command::new(format!("/proc/self/fd/{}", program.file.as_raw_fd()));
+        command.arg0(&program.path).args(&program.arguments).stdin(theirs);
+        command.env(ROLE_VARIABLE, role).env_remove("NOTIFY_SOCKET");
+        command.envs((role == RESTART).then_some((SETTINGS_VARIABLE, &program.settings)));
+        let child = command.spawn().with_context(|| format!("cannot run {}", program.path.display()))?;
+        Ok(Self { program, proc_id: None, child: Some(child), channel, failure: None })
+    }
+
+    /// If the process has died, the order is lost, and [`Self::next_event`] tells of the death.
+    pub fn order(&self, order: Order, descriptors: &[BorrowedFd]) {
+        if let Err(error) = self.channel.send(&order, descriptors) {
+            tracing::debug!("cannot send {order:?} to the serving process: {error}");
+        }
+    }
+
+    /// Whether [`Self::next_event`] would return an event at once.
+    pub fn has_event(&self) -> bool {
+        self.is_dying() || is_readable(&self.channel, Duration::ZERO)
+    }
+
+    /// Waits briefly. Returns `None` if nothing has happened.
+    pub fn next_event(&mut self) -> Option<Event> {
+        // In this order, so that no report is overlooked that the process sent before it died.
+        let is_dying = self.is_dying();
+        if !is_readable(&self.channel, if is_dying { Duration::ZERO } else { POLL_INTERVAL }) {
+            return is_dying.then_some(Event::Ended);
+        }
+        match self.channel.receive() {
+            Ok((Report::Failed { reason }, _)) => {
+                self.failure = Some(reason);
+                None
+            }
+            Ok((report, _)) => Some(Event::Reported(report)),
+            Err(_) => Some(Event::Ended),
+        }
+    }
+
+    /// Kills the process if it is alive. Returns once it can no longer receive a request or change the recovery table.
+    pub fn end(&mut self) -> Ending {
+        Ending { status: self.kill(), failure: self.failure.take() }
+    }
+
+    fn kill(&mut self) -> Option<ExitStatus> {
+        let mut child = self.child.take()?;
+        let _ = child.kill();
+        loop {
+            if let Some(outcome) = child.try_wait().transpose() {
+                return outcome.ok();
+            }
+            if let Some(leader) = self.leader().filter(|leader| leader.is_exiting && self.is_inert()) {
+                let _ = std::thread::Builder::new().name("reap".into()).spawn(move || child.wait());
+                return leader.status;
+            }
+            std::thread::sleep(EXIT_POLL_INTERVAL);
+        }
+    }
+
+    /// Whether [`Self::end`] has been called.
+    pub fn has_ended(&self) -> bool {
+        self.child.is_none()
+    }
+
+    /// The main thread exits only with the whole process.
+    fn is_dying(&self) -> bool {
+        self.has_ended() || self.leader().is_some_and(|leader| leader.is_exiting)
+    }
+
+    fn leader(&self) -> Option<Thread> {
+        Thread::read(Path::new(&format!("/proc/{0}/task/{0}", self.proc_id?)))
+    }
+
+    /// Whether each thread of a killed process is exiting, or is blocked in the kernel and will exit when it wakes.
+    fn is_inert(&self) -> bool {
+        let Some(Ok(threads)) = self.proc_id.map(|id| fs::read_dir(format!("/proc/{id}/task"))) else {
+            return false;
+        };
+        let mut threads = threads.flatten().filter_map(|thread| Thread::read(&thread.path()));
+        threads.all(|thread| thread.is_exiting || thread.is_blocked)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+impl Ending {
+    /// Whether the process was killed from outside, as by the OOM killer, rather than failing by itself.
+    pub fn was_killed(&self) -> bool {
+        self.failure.is_none() && self.status.and_then(|status| status.signal()) == Some(libc::SIGKILL)
+    }
+}
+
+impl std::fmt::Display for Ending {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match (&self.failure, self.status) {
+            (Some(failure), _) => formatter.write_str(failure),
+            (None, Some(status)) => write!(formatter, "the serving process ended with {status}"),
+            (None, None) => formatter.write_str("the serving process ended"),
+        }
+    }
+}
+
+/// A thread's `stat` file in `/proc`.
+struct Thread {
+    is_exiting: bool,
+    is_blocked: bool,
+    status: Option<ExitStatus>,
+}
+
+impl Thread {
+    fn read(directory: &Path) -> Option<Self> {
+        let text = fs::read_to_string(directory.join("stat")).ok()?;
+        let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
+        let flags: u32 = fields.get(6)?.parse().ok()?;
+        Some(Self {
+            is_exiting: flags & libc::PF_EXITING as u32 != 0,
+            is_blocked: fields[0] == "D",
+            status: fields.get(49).and_then(|status| status.parse().ok()).map(ExitStatus::from_raw),
+        })
+    }
+}
+
+pub fn is_readable(socket: &impl std::os::fd::AsFd, limit: Duration) -> bool {
+    let limit = limit.try_into().expect("a short time");
+    poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&limit)).is_ok_and(|ready| ready > 0)
+}

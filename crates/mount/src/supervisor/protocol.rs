@@ -1,0 +1,199 @@
+//! The messages between a supervisor and its serving processes, and the socket that carries them.
+//!
+//! A supervisor runs for as long as its mount, and so must work with the serving processes of all later releases.
+//! Messages are JSON, whose unknown fields are ignored. A release may add optional fields, and may change nothing else.
+//!
+//! ```text
+//! serving process                        supervisor
+//!   reaches the cluster     Prepared ─▶    has the predecessor hand over, if it is alive
+//!   joins meta           ◀─ Resume
+//!                            Resumed ─▶    mounts, the first time
+//!   starts its threads   ◀─ Serve
+//!                            Serving ─▶
+//! ```
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::fuse::Negotiated;
+
+/// Set in a serving process, whose standard input is its [`Channel`]. The value is [`FIRST`] or [`REPLACEMENT`] or
+/// [`RESTART`].
+pub const ROLE_VARIABLE: &str = "CATENA_SERVING_PROCESS";
+pub const FIRST: &str = "first";
+/// A planned successor, which starts while its predecessor still serves.
+pub const REPLACEMENT: &str = "replacement";
+/// A successor after a crash.
+pub const RESTART: &str = "restart";
+/// Set for a restart: the text of the configuration file as the predecessor read it.
+pub const SETTINGS_VARIABLE: &str = "CATENA_SERVING_SETTINGS";
+
+const MAX_MESSAGE_BYTES: usize = 128 << 10;
+const MAX_DESCRIPTORS: usize = 4;
+
+/// From the supervisor to a serving process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Carries the recovery table's file. No other process uses the table any more.
+    Resume {
+        /// The `oom_score_adj` that the mount was started with. The supervisor has lowered its own.
+        oom_score_adjustment: Option<i32>,
+    },
+    /// Carries `/dev/fuse`, the file of request slots, and `read_ahead_kb` if that can be written.
+    Serve { negotiated: Negotiated },
+    /// Finish the calls in flight, report [`Report::HandedOver`] and exit, or else report [`Report::StillServing`].
+    HandOver {},
+    /// The file system has been unmounted: flush and exit.
+    Stop {},
+}
+
+/// From a serving process to the supervisor.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Report {
+    Prepared {
+        options: MountOptions,
+        /// The text of the configuration file.
+        settings: String,
+        /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
+        proc_id: Option<u32>,
+    },
+    Resumed {},
+    Serving {},
+    HandedOver {},
+    StillServing {
+        reason: String,
+    },
+    /// The serving process has received a signal that asks the mount to stop.
+    StopRequested {},
+    /// Someone else has unmounted the file system. The process flushes and exits.
+    Unmounted {},
+    /// The process is about to exit.
+    Failed {
+        reason: String,
+    },
+}
+
+/// The settings that last as long as the mount. A process with other values is not allowed to take over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MountOptions {
+    pub cluster: String,
+    pub subdir: PathBuf,
+    pub read_only: bool,
+    pub max_request_kib: Option<u32>,
+}
+
+/// One end of a Unix socket that carries whole messages, with descriptors.
+pub struct Channel(pub(super) OwnedFd);
+
+impl Channel {
+    pub fn pair() -> io::Result<(Self, OwnedFd)> {
+        let (ours, theirs) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        Ok((Self(ours), theirs))
+    }
+
+    /// A serving process's channel.
+    pub fn to_supervisor() -> io::Result<Self> {
+        io::stdin().as_fd().try_clone_to_owned().map(Self)
+    }
+
+    pub fn send(&self, message: &impl Serialize, descriptors: &[BorrowedFd]) -> io::Result<()> {
+        let bytes = serde_json::to_vec(message)?;
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        let fits = descriptors.is_empty() || control.push(SendAncillaryMessage::ScmRights(descriptors));
+        if !fits || bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(Errno::MSGSIZE.into());
+        }
+        retry_on_intr(|| net::sendmsg(self, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL))?;
+        Ok(())
+    }
+
+    /// Waits for a message. Fails once the other end is closed.
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Vec<OwnedFd>)> {
+        let mut bytes = vec![0; MAX_MESSAGE_BYTES];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let length = loop {
+            match net::recvmsg(
+                self,
+                &mut [IoSliceMut::new(&mut bytes)],
+                &mut control,
+                RecvFlags::CMSG_CLOEXEC,
+            ) {
+                // A reset means that the other end closed with messages unread. What it sent can still be read.
+                Err(Errno::INTR | Errno::CONNRESET) => {}
+                received => break received?.bytes,
+            }
+        };
+        if length == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let mut descriptors = Vec::new();
+        for message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(received) = message {
+                descriptors.extend(received);
+            }
+        }
+        Ok((serde_json::from_slice(&bytes[..length])?, descriptors))
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Supervisors of the first release may still be running, so these texts must never change.
+    #[test]
+    fn the_messages_of_the_first_supervisor_are_still_understood_both_ways() {
+        fn check<T: Serialize + DeserializeOwned>(text: &str) {
+            let (old, new) = (text.parse().unwrap(), serde_json::from_str::<T>(text).unwrap());
+            assert!(is_within(&old, &serde_json::to_value(new).unwrap()), "{text}");
+        }
+        fn is_within(old: &serde_json::Value, new: &serde_json::Value) -> bool {
+            match old.as_object() {
+                Some(fields) => {
+                    new.is_object() && fields.iter().all(|(name, old)| is_within(old, &new[name]))
+                }
+                None => old == new,
+            }
+        }
+        [
+            r#"{"Resume":{"oom_score_adjustment":-900}}"#,
+            r#"{"Serve":{"negotiated":{"minor":39,"max_request_pages":256}}}"#,
+            r#"{"HandOver":{}}"#,
+            r#"{"Stop":{}}"#,
+        ]
+        .into_iter()
+        .for_each(check::<Order>);
+        [
+            r#"{"Prepared":{"settings":"","proc_id":7,
+                "options":{"cluster":"c","subdir":"/","read_only":true,"max_request_kib":128}}}"#,
+            r#"{"Resumed":{}}"#,
+            r#"{"Serving":{}}"#,
+            r#"{"HandedOver":{}}"#,
+            r#"{"StillServing":{"reason":"r"}}"#,
+            r#"{"StopRequested":{}}"#,
+            r#"{"Unmounted":{}}"#,
+            r#"{"Failed":{"reason":"r"}}"#,
+        ]
+        .into_iter()
+        .for_each(check::<Report>);
+    }
+}
