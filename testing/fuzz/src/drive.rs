@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, RealDisk, Index, Key, Log, Record};
+use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, Index, Key, Log, RealDisk, Record};
 use catena_chunks::{Drive, Options};
 use catena_types::heartbeat::Lineage;
 use catena_types::*;

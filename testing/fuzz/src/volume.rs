@@ -147,7 +147,8 @@ impl Rig<'_> {
                 floor: None,
                 claims: vec![],
                 appends: vec![],
-                is_last_page: true, predecessors: Vec::new(),
+                is_last_page: true,
+                predecessors: Vec::new(),
             };
             self.post(Some(client), Request::Join(join));
             self.settle();
@@ -301,7 +302,14 @@ impl Rig<'_> {
         self.call(client, None, vec![], Operation::Release);
         self.settle();
         let floor = Some(self.peer(client).joined);
-        let join = Join { client: identity(client), floor, claims, appends, is_last_page: true, predecessors: Vec::new() };
+        let join = Join {
+            client: identity(client),
+            floor,
+            claims,
+            appends,
+            is_last_page: true,
+            predecessors: Vec::new(),
+        };
         self.post(Some(client), Request::Join(join));
     }
 

@@ -16,8 +16,10 @@ use crate::recovery::{Saved, SavedSession, warn_if_unsaved};
 pub(crate) struct Identity {
     pub volume: VolumeId,
     pub client: ClientId,
-    /// Oldest first.
+    /// Oldest first. Every join names them, in case one's own first join was delayed and has opened a session since.
     pub predecessors: Vec<ClientId>,
+    /// Meta has confirmed that the predecessors' sessions are over, so the next process need not name them.
+    has_taken_over: bool,
     is_mount: bool,
     recovery: RecoveryTable,
     saved: Option<Saved<SavedSession>>,
@@ -42,8 +44,15 @@ impl Identity {
     ) -> Self {
         let clients = saved.iter().flat_map(|saved| &saved.clients);
         let predecessors = clients.take(MAX_PREDECESSORS).copied().collect();
-        let mut identity =
-            Self { volume, client: ClientId(0), predecessors, is_mount, recovery: recovery.clone(), saved };
+        let mut identity = Self {
+            volume,
+            client: ClientId(0),
+            predecessors,
+            has_taken_over: false,
+            is_mount,
+            recovery: recovery.clone(),
+            saved,
+        };
         identity.renew();
         identity
     }
@@ -57,13 +66,14 @@ impl Identity {
     }
 
     /// A join has succeeded, so the predecessors' sessions have ended.
-    pub fn forget_predecessors(&mut self) {
-        self.predecessors.clear();
+    pub fn record_joined(&mut self) {
+        self.has_taken_over = true;
         self.save();
     }
 
     fn save(&mut self) {
-        let clients = self.predecessors.iter().copied().chain([self.client]).collect();
+        let clients =
+            self.predecessors.iter().copied().filter(|_| !self.has_taken_over).chain([self.client]).collect();
         let session = SavedSession { volume: self.volume.0, clients };
         warn_if_unsaved(Saved::set(&mut self.saved, &self.recovery, session));
     }

@@ -158,7 +158,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             let sent = Moment::now();
             Ok((self.send_claims(floor, claims, appends)?, sent))
         })?;
-        self.session.identity.lock().forget_predecessors();
+        self.session.identity.lock().record_joined();
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }

@@ -21,7 +21,7 @@
 //! | Subject | Modules | State |
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
-//! | Clients | `sessions`, `capacity`, `access` | `Sessions` |
+//! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Gaps`, `Jobs` |
@@ -48,6 +48,7 @@ mod proposals;
 mod quota;
 mod range_leases;
 mod sessions;
+mod takeovers;
 #[cfg(test)]
 mod tests;
 mod waiters;

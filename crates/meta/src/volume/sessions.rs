@@ -7,9 +7,6 @@
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
 //! the others' files.
-//!
-//! A mount whose process has been replaced does not wait for its old session to expire. Its new session *takes
-//! over* the old one, in the same group of changes that opens it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,6 +22,7 @@ use super::appends::LostAppend;
 use super::capacity::SessionCounts;
 use super::journal::Gate;
 use super::leases::Hold;
+use super::takeovers::ReplacedClients;
 use super::{Ticket, Volume};
 use crate::tree::{Change, SessionState};
 
@@ -53,7 +51,7 @@ pub struct Session {
     /// The serial at which the client must have joined. It rises at a failover and when the session expires.
     pub floor: Serial,
     /// While the session has yet to join at `floor`: what it has claimed so far.
-    joining: Option<BTreeSet<InodeId>>,
+    pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
     poll: Option<(Ticket, Moment)>,
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
@@ -101,7 +99,8 @@ pub struct Sessions {
     table: BTreeMap<ClientId, Session>,
     counts: SessionCounts,
     /// Sessions that may hold an earlier leader's leases, and have not yet said which.
-    unreclaimed: BTreeSet<ClientId>,
+    pub(super) unreclaimed: BTreeSet<ClientId>,
+    pub(super) replaced: ReplacedClients,
     /// The limit on holds that every session is told.
     max_holds: u32,
     /// When `max_holds` was last computed, and surplus sessions were ended.
@@ -112,8 +111,16 @@ pub struct Sessions {
 
 impl Sessions {
     pub fn new(now: Moment) -> Self {
-        let (table, counts, unreclaimed) = Default::default();
-        Self { table, counts, unreclaimed, max_holds: u32::MAX, limits_updated: now, no_expiry_before: now }
+        let (table, counts, unreclaimed, replaced) = Default::default();
+        Self {
+            table,
+            counts,
+            unreclaimed,
+            replaced,
+            max_holds: u32::MAX,
+            limits_updated: now,
+            no_expiry_before: now,
+        }
     }
 
     pub fn get(&self, client: &ClientId) -> Option<&Session> {
@@ -178,8 +185,11 @@ impl Volume {
         if predecessors.len() > MAX_PREDECESSORS || predecessors.contains(&client) {
             return Err(Error::Invalid);
         }
-        if floor.is_none() && !self.sessions.table.contains_key(&client) {
+        let is_new = floor.is_none() && !self.sessions.table.contains_key(&client);
+        if is_new {
             self.open_session(client)?;
+        }
+        if is_new || self.sessions.get(&client).is_some_and(|session| session.joining.is_some()) {
             predecessors.into_iter().for_each(|predecessor| self.take_over(predecessor, client));
         }
         let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
@@ -324,25 +334,10 @@ impl Volume {
         }
     }
 
-    /// Ends the session of a process that has exited. Its leases end, and the files that it was writing are
-    /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
-    /// the ones that it needs.
-    fn take_over(&mut self, predecessor: ClientId, successor: ClientId) {
-        let Some(session) = self.sessions.get(&predecessor) else { return };
-        for inode in session.held.clone() {
-            self.edit_hold(inode, successor, |_| ());
-        }
-        self.move_locks(predecessor, successor);
-        self.session(successor).joining.get_or_insert_default();
-        // This leader does not know which unlinked files the predecessor had open.
-        if self.sessions.is_unreclaimed(predecessor) {
-            self.sessions.unreclaimed.insert(successor);
-        }
-        self.end_session(predecessor);
-    }
-
     fn open_session(&mut self, client: ClientId) -> Result<(), Error> {
-        if !self.sessions.counts.has_room_for(client) {
+        if self.sessions.replaced.contains(client) {
+            return Err(Error::SessionEnded);
+        } else if !self.sessions.counts.has_room_for(client) {
             return Err(Error::Busy);
         }
         self.sessions.counts.add(client);

@@ -193,7 +193,7 @@ pub struct Join {
     pub appends: Vec<PendingAppend>,
     /// False if another page follows. Polls and calls are refused until the last.
     pub is_last_page: bool,
-    /// For a new session: the sessions of earlier processes of the same mount, which must have exited. Meta ends them,
+    /// The sessions of earlier processes of the same mount, which must have exited. Meta ends them,
     /// moves their holds and locks to this session, and answers [`Error::Rejoin`] to ask for its claims.
     pub predecessors: Vec<ClientId>,
 }

@@ -1,6 +1,8 @@
 //! The smallest client that keeps its side of the protocol, written from the protocol's description.
 
+pub mod appends;
 pub mod ranges;
+mod restart;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -62,6 +64,7 @@ struct Appended {
 pub struct Client {
     index: usize,
     id: ClientId,
+    predecessors: Vec<ClientId>,
     random: StdRng,
     /// How likely each kind of action is. It differs between seeds, so that some dwell on rare states.
     weights: [u32; 9],
@@ -102,6 +105,7 @@ impl Client {
         Self {
             index,
             id: ClientId(index as u64),
+            predecessors: Vec::new(),
             random: StdRng::seed_from_u64(own_seed),
             weights: std::array::from_fn(|_| 1 << shared.random_range(0..6)),
             floor: None,
@@ -476,7 +480,7 @@ impl Client {
                 claims: self.known.iter().filter_map(claim).collect(),
                 appends: self.kept.values().map(listed).collect(),
                 is_last_page: true,
-                predecessors: Vec::new(),
+                predecessors: self.predecessors.clone(),
             }),
         };
         self.outbox.push(Event::Request(self.index, request.clone()));
@@ -761,34 +765,4 @@ impl Client {
             }
         }
     }
-}
-
-/// The log holds each acknowledged record once, unless its writer said otherwise, and nothing else. Each lies
-/// where its writer was told, after all that had returned before it began, and within every size that was
-/// asked for later.
-pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
-    let Some((_, link)) = tree.find(ROOT, LOG.as_bytes()) else { return };
-    let file = &tree.inodes[&link.inode];
-    let mut contents = chains.contents(link.inode, &file.layout);
-    contents.retain(|&offset, _| offset < file.record.size);
-    assert_eq!(file.layout.end(), file.layout.chunk_count(), "the log lacks a chunk");
-    let appended = clients.iter().flat_map(|client| &client.appended);
-    let mut missing = BTreeMap::from_iter(appended.map(|append| (&append.bytes[..], append)));
-    let (mut offset, mut latest_start) = (0, 0);
-    while offset < file.record.size {
-        let take = |offset| contents.remove(&offset).expect("the log has no hole");
-        let bytes = Vec::from_iter((offset..).take(RECORD_BYTES).map(take));
-        let append = missing.remove(&bytes[..]).expect("a record was acknowledged, and lands once");
-        assert!(append.offset.is_none_or(|told| told == offset));
-        assert!(append.during.end >= latest_start, "{append:?} lies after a later append");
-        latest_start = latest_start.max(append.during.start);
-        let mut looks = clients.iter().flat_map(|client| &client.looks);
-        assert!(
-            looks.all(|&(asked, size)| asked <= append.during.end || size > offset),
-            "{append:?} was missed"
-        );
-        offset += append.length;
-    }
-    assert!(offset == file.record.size && contents.is_empty(), "the log has debris or part of a record");
-    assert!(missing.values().all(|append| append.is_suspected), "lost in silence: {missing:?}");
 }

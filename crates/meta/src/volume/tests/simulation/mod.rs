@@ -1,6 +1,6 @@
 //! Clients that follow the protocol, against the production volume and log, under seeded faults: messages
 //! that are delayed, doubled and lost; clients that freeze; leaders that die between the batches of a commit;
-//! chunk writes that land long after their writer was given up on.
+//! chunk writes that land long after their writer was given up on. Further seeds also restart clients.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
 //! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
@@ -59,11 +59,12 @@ struct World {
     clients: Vec<Client>,
     frozen_until: Vec<catena_types::Moment>,
     faulty: bool,
+    has_restarts: bool,
     traced: bool,
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_restarts: bool) -> Self {
         let (store, now) = (Store::default(), later(Time::default(), Duration::from_secs(100)));
         let mut random = StdRng::seed_from_u64(seed);
         let count = random.random_range(2..=4);
@@ -82,6 +83,7 @@ impl World {
             events: Vec::new(),
             chains: Chains::default(),
             faulty: true,
+            has_restarts,
             traced: std::env::var_os("SEED").is_some(),
         }
     }
@@ -94,6 +96,7 @@ impl World {
         let client = self.random.random_range(0..self.clients.len());
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
+            _ if self.has_restarts && self.fault(150) => self.restart(client),
             _ if self.fault(500)
                 || self.clients[client].is_writing() && self.is_awake(client) && self.fault(100) =>
             {
@@ -225,6 +228,26 @@ impl World {
         }
     }
 
+    /// What the dead process had sent may still arrive, but its answers reach nobody.
+    fn restart(&mut self, dead: usize) {
+        self.clients[dead].restart();
+        self.frozen_until[dead] = self.now.moment;
+        self.asked.values_mut().for_each(|caller| _ = caller.take_if(|(client, _)| *client == dead));
+        let orphaned = |event| match event {
+            Event::Response(client, ..) if client == dead => None,
+            Event::Request(client, request) if client == dead => Some(Event::Echo(request)),
+            Event::Write(client, write)
+            | Event::AppendWrite(client, _, write)
+            | Event::WriteLeased(client, write)
+                if client == dead =>
+            {
+                Some(Event::LateWrite(write))
+            }
+            event => Some(event),
+        };
+        self.events = std::mem::take(&mut self.events).into_iter().filter_map(orphaned).collect();
+    }
+
     /// With nothing left to commit, a barrier would pass.
     fn collect(&mut self) {
         if self.committing.is_none() && !self.volume.wants_commit() {
@@ -257,8 +280,8 @@ impl World {
     }
 }
 
-fn run(seed: u64) {
-    let mut world = World::new(seed);
+fn run(seed: u64, has_restarts: bool) {
+    let mut world = World::new(seed, has_restarts);
     (0..FAULTY_STEPS).for_each(|_| world.step());
     world.faulty = false;
     for _ in 0..MAX_CALM_STEPS {
@@ -269,7 +292,7 @@ fn run(seed: u64) {
                 &world.chains,
             );
             client::ranges::check(&world.clients, world.standby.tree(), &world.chains);
-            return client::check_appends(&world.clients, world.standby.tree(), &world.chains);
+            return client::appends::check(&world.clients, world.standby.tree(), &world.chains);
         }
         world.step();
     }
@@ -278,11 +301,20 @@ fn run(seed: u64) {
 
 #[test]
 fn no_client_ever_believes_what_is_not_so() {
+    run_seeds(1500, false);
+}
+
+#[test]
+fn no_client_is_misled_when_clients_restart_and_take_over_their_sessions() {
+    run_seeds(150, true);
+}
+
+fn run_seeds(default_count: u64, has_restarts: bool) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
-        number("SEED").map_or(0..number("SEEDS").unwrap_or(1500), |seed| seed..seed + 1).collect();
+        number("SEED").map_or(0..number("SEEDS").unwrap_or(default_count), |seed| seed..seed + 1).collect();
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err().then_some(seed);
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed, has_restarts)).is_err().then_some(seed);
     let failed: Vec<_> = crate::worker::in_parallel(&seeds, threads, fails).into_iter().flatten().collect();
     assert!(failed.is_empty(), "replay these with SEED=n: {failed:?}");
 }
@@ -294,7 +326,7 @@ fn some_seed_catches_each_planted_bug() {
     for &bug in catena_types::sabotage::Bug::FOR_META_SIMULATION {
         let search = move || {
             bug.plant();
-            (0..1000).for_each(run);
+            (0..1000).for_each(|seed| run(seed, false));
         };
         assert!(std::thread::spawn(search).join().is_err(), "{bug:?} went unnoticed");
     }

@@ -1,0 +1,57 @@
+//! A mount whose process has been replaced does not wait for its old session to expire. Its new session *takes
+//! over* the old one, in the same group of changes that opens it. So there is no moment at which another client could
+//! take one of its locks, or at which an unlinked file that it has open could be removed.
+//!
+//! A takeover is stored as ordinary changes to sessions and locks, and repeating it changes nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use catena_types::ClientId;
+
+use super::Volume;
+
+const MAX_REPLACED_CLIENTS: usize = 1 << 16;
+
+/// The clients that were most recently named as predecessors. A dead process's first join may arrive after its
+/// successor's, and must not open a session that nobody would end. This is not stored: successors name their
+/// predecessors to each new leader.
+#[derive(Debug, Default)]
+pub struct ReplacedClients {
+    clients: BTreeSet<ClientId>,
+    oldest_first: VecDeque<ClientId>,
+}
+
+impl ReplacedClients {
+    pub fn contains(&self, client: ClientId) -> bool {
+        self.clients.contains(&client)
+    }
+
+    fn insert(&mut self, client: ClientId) {
+        if self.clients.insert(client) {
+            self.oldest_first.push_back(client);
+        }
+        if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.clients.len() > MAX_REPLACED_CLIENTS) {
+            self.clients.remove(&oldest);
+        }
+    }
+}
+
+impl Volume {
+    /// Ends the session of a process that has exited. Its leases end, and the files that it was writing are
+    /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
+    /// the ones that it needs.
+    pub(super) fn take_over(&mut self, predecessor: ClientId, successor: ClientId) {
+        self.sessions.replaced.insert(predecessor);
+        let Some(session) = self.sessions.get(&predecessor) else { return };
+        for inode in session.held.clone() {
+            self.edit_hold(inode, successor, |_| ());
+        }
+        self.move_locks(predecessor, successor);
+        self.session(successor).joining.get_or_insert_default();
+        // This leader does not know which unlinked files the predecessor had open.
+        if self.sessions.is_unreclaimed(predecessor) {
+            self.sessions.unreclaimed.insert(successor);
+        }
+        self.end_session(predecessor);
+    }
+}
