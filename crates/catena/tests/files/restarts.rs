@@ -1,10 +1,11 @@
 //! A host's client dies or hands over, and a successor starts from the same recovery table.
 
 use std::os::fd::OwnedFd;
+use std::process::Command;
 
 use catena_client::{
     AttributeChanges, Client, Config, Handle, InodeId, KernelOffset, Lock, LockFamily, LockKind, OpenOptions,
-    ROOT, RecoveryTable, WriteKind, WriteOptions,
+    ROOT, RecoveryTable, VolumeId, WriteKind, WriteOptions,
 };
 use catena_lab::Kind;
 
@@ -33,9 +34,9 @@ impl std::ops::Deref for Host {
 }
 
 impl Host {
-    fn new(cluster: &Cluster) -> Self {
+    fn new(config: Config) -> Self {
         let file = RecoveryTable::create_file().unwrap();
-        let mut host = Self { config: cluster.config(), file, table: RecoveryTable::default(), client: None };
+        let mut host = Self { config, file, table: RecoveryTable::default(), client: None };
         host.restart();
         host
     }
@@ -116,25 +117,20 @@ fn unlink(client: &Client, name: &str) {
     client.unlink(ROOT, name.as_bytes()).unwrap();
 }
 
-fn fail_meta_over(cluster: &Cluster) {
-    let metas = [0, 1].map(|index| Kind::Meta.node(index));
-    metas.iter().for_each(|&meta| cluster.kill(meta).unwrap());
-    metas.iter().for_each(|&meta| cluster.start(meta).unwrap());
-}
-
 #[test]
 fn a_successor_keeps_what_was_promised_and_reports_what_was_lost() {
     let cluster = Cluster::with(catena_lab::Options {
-        etcd: true,
+        volumes: Some(2),
         servers: Some(3),
         drives: Some(1),
         ..Default::default()
     });
-    let (host, other) = (&mut Host::new(&cluster), &cluster.client());
+    let (host, other) = (&mut Host::new(cluster.config()), &cluster.client());
     listings_go_on(host, other);
     only_unsynced_writes_are_reported(host, other);
     unsynced_writes_to_shared_files_are_reported(host, other);
     a_handover_loses_nothing(host, other);
+    every_volume_is_taken_over(&cluster, other);
     open_files_and_locks_survive(&cluster, host, other);
     a_lock_that_was_lost_while_no_process_ran_fails_its_holder(host, other);
 }
@@ -241,7 +237,9 @@ fn open_files_and_locks_survive(cluster: &Cluster, host: &mut Host, other: &Clie
     host.lock(second_handle, second, false).unwrap();
     unlink(other, "unlinked");
     host.kill();
-    fail_meta_over(cluster);
+    let meta = Kind::Meta.node(0);
+    cluster.kill(meta).unwrap();
+    cluster.start(meta).unwrap();
     host.restart();
     host.restart();
     host.await_takeover(ROOT).unwrap();
@@ -254,15 +252,14 @@ fn open_files_and_locks_survive(cluster: &Cluster, host: &mut Host, other: &Clie
     assert_eq!([LOCK, second].map(|lock| is_locked(&theirs, lock)), [true, false]);
 
     // The process dies during a close, before meta has dropped the lock.
-    let metas = [0, 1].map(|index| Kind::Meta.node(index));
-    metas.iter().for_each(|&meta| cluster.kill(meta).unwrap());
+    cluster.kill(meta).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| host.release(locked));
         eventually("the close has begun", || host.open_handles().iter().all(|open| open.0 != locked));
         host.table.close();
         host.hand_over().unwrap();
     });
-    metas.iter().for_each(|&meta| cluster.start(meta).unwrap());
+    cluster.start(meta).unwrap();
     host.restart();
     eventually("the successor has dropped the lock", || !is_locked(&theirs, LOCK));
 }
@@ -273,10 +270,40 @@ fn a_lock_that_was_lost_while_no_process_ran_fails_its_holder(host: &mut Host, o
     host.kill();
     let theirs = File::open(other, "taken");
     other.lock(theirs.handle, LOCK, true).unwrap();
-    for _ in 0..2 {
+    let truncation = AttributeChanges { size: Some(0), ..Default::default() };
+    for round in 0..2 {
         host.restart();
+        // The first call may begin before the successor has heard of the loss.
+        match round {
+            0 => assert_eq!(errno(host.setattr(theirs.inode, Some(taken), truncation)), EIO),
+            _ => assert_eq!(errno(host.fallocate(taken, 0, 1, 0)), EIO),
+        }
         assert_eq!((errno(host.write(taken, 0, b"x")), host.contents(taken).err()), (EIO, EIO));
         host.contents(kept).unwrap();
         assert!(is_locked(&File::open(other, "kept"), LOCK));
     }
+}
+
+/// The host may only read the root volume, and writes in another.
+fn every_volume_is_taken_over(cluster: &Cluster, other: &Client) {
+    let credentials = cluster.directory().root().join("limited.pem");
+    let mut issue = Command::new(env!("CARGO_BIN_EXE_catena"));
+    issue.args(["credentials", "issue"]).arg(cluster.directory().credentials());
+    issue.args(["client", "--read=all", "--write=1", "--out"]).arg(&credentials);
+    assert!(issue.output().unwrap().status.success());
+    store(other, "read", b"kept");
+    let mut host = Host::new(Config { credentials, ..cluster.config() });
+    let read = host.open(host.lookup(ROOT, b"read").unwrap().inode, OpenOptions::default()).unwrap();
+    let (file, written) = host.create(VolumeId(1).root(), b"written", CREATOR, WRITE).unwrap();
+    host.lock(written, LOCK, false).unwrap();
+    unlink(other, "read");
+    host.restart();
+
+    assert_eq!(host.contents(read).unwrap(), b"kept");
+    let theirs = other.open(file.inode, WRITE).unwrap();
+    assert!(other.test_lock(theirs, LOCK).unwrap().is_some());
+    // A lock that the old session still had would stay in the way.
+    host.release(written).unwrap();
+    other.lock(theirs, LOCK, false).unwrap();
+    host.shutdown().unwrap();
 }

@@ -67,11 +67,11 @@ impl OpenFile {
         self.saved.lock().as_mut().map_or(Ok(()), |saved| saved.update(edit))
     }
 
-    /// Locks the inode. If this client is a writer whose session has expired, first waits for the session to be
-    /// renewed: the file may have gone to another host, and then the call must not report success.
+    /// Locks the inode. If this client is a writer or has a lock, first waits until its session is valid: the file
+    /// or the lock may have gone to another host, and then the call must not report success.
     pub fn lock_in_valid_session(&self) -> Result<Guard<'_>> {
         let mut state = self.inode.state.lock();
-        if state.mode.epoch().is_some() && !self.inode.session.is_valid() {
+        if !self.inode.session.is_valid() && (state.mode.epoch().is_some() || state.locks.holds_any()) {
             Guard::unlocked(&mut state, || self.inode.session.wait_until_valid())?;
         }
         Ok(state)

@@ -30,6 +30,7 @@ impl Client {
         self.change(handle, |file| {
             let range = range_of(offset, length)?;
             if !mode.contains(KEEP_SIZE) {
+                file.check_writes(&*file.lock_in_valid_session()?)?;
                 let changes =
                     meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
                 self.core.change_attributes(&file.inode, changes)?;
