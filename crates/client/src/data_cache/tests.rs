@@ -112,6 +112,7 @@ fn samples_of_any_size_are_read_ahead_with_little_waste() {
         (MIB..8 * MIB, 32 * KIB..256 * KIB, false),
         (MIB..8 * MIB, MIB..MIB + 1, true),
         (400 * KIB..900 * KIB, 4 * KIB..8 * KIB, true),
+        (20 * MIB..21 * MIB, 64 * KIB..65 * KIB, true),
         (20 * MIB..21 * MIB, 64 * KIB..65 * KIB, false),
     ] {
         let (mut host, mut random) = (Host::new(0), SmallRng::seed_from_u64(1));

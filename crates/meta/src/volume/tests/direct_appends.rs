@@ -61,8 +61,9 @@ fn a_small_record_between_large_ones_is_written_to_the_chunk_that_they_agreed_on
     let waiting = second.send(&mut rig, Some((late.id, WRITTEN)));
     assert!(rig.wait(waiting, 2 * TICK).is_none() && rig.jobs.is_empty());
 
-    first.send(&mut rig, Some((early.id, WRITTEN)));
+    let reported = first.send(&mut rig, Some((early.id, WRITTEN)));
     rig.settle();
+    assert_eq!(rig.answer(reported), Some(Ok(Reply::Appended { offset: 10 })));
     let Work::Write { offset, planned, .. } = rig.jobs[0].work.clone() else { panic!("{:?}", rig.jobs) };
     assert_eq!((offset, planned.place(1)), (CHUNK - 2, late.chunks.place(1)));
     rig.finish(Ok(planned.slice(1..2)));
@@ -75,7 +76,7 @@ fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fenc
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
     let silent = Direct::order(&mut rig, A, inode, CHUNK);
-    silent.place(&mut rig);
+    let cancelled = silent.place(&mut rig);
     order_small(&mut rig, A, inode, 5);
     rig.peer(A).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + 2 * POLL_WAIT);
@@ -87,6 +88,25 @@ fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fenc
     rig.finish(Ok(Layout::default()));
     assert_eq!(placed(rig.answer(waiting)).offset, 10);
     assert_eq!(rig.volume.tree.outcomes[&(A, silent.ordered_by)], Outcome::Lost(Loss::Overtaken));
+
+    rig.rejoin(A, vec![]);
+    let late = silent.send(&mut rig, Some((cancelled.id, WRITTEN)));
+    assert_eq!(rig.answer(late), Some(Err(Error::Revoked)));
+}
+
+#[test]
+fn a_written_large_record_does_not_follow_a_small_one_of_its_writers_that_was_lost() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    order_small(&mut rig, A, inode, 1);
+    let large = Direct::order(&mut rig, A, inode, CHUNK);
+    let id = large.place(&mut rig).id;
+    let waiting = large.send(&mut rig, Some((id, WRITTEN)));
+    rig.finish(Err(JobError::NoSpace));
+    assert_eq!(rig.answer(waiting), Some(Err(Error::NoSpace)));
+    let next = Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: Some(large.serial) };
+    assert_eq!(rig.call(A, next), Err(Error::NoSpace));
+    assert_eq!(rig.volume.tree.inodes[&inode].record.size, 10);
 }
 
 #[test]
