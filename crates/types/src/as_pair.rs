@@ -1,7 +1,9 @@
-//! For `#[serde(with = "as_pair")]` on every `Range` or `Duration` in a message, also inside an `Option` or a `Vec`.
+//! For `#[serde(with = "as_pair")]` on every `Range`, `Duration` or `u128` in a message, also inside an `Option` or a
+//! `Vec`.
 //!
-//! Messages number their fields, but serde decodes these two types' fields only by name. As a pair they need no names,
-//! and their stored form is the same as without the attribute.
+//! Messages number their fields, but serde decodes the fields of a `Range` or a `Duration` only by name. As a pair they
+//! need no names, and their stored form is the same as without the attribute. A `u128` is too large for a message's
+//! integers. The attribute does change its stored form.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -51,6 +53,18 @@ impl AsPair for Duration {
 
     fn from_encoded((seconds, nanoseconds): (u64, u32)) -> Option<Self> {
         Self::from_secs(seconds).checked_add(Self::from_nanos(nanoseconds.into()))
+    }
+}
+
+impl AsPair for u128 {
+    type Encoded = (u64, u64);
+
+    fn to_encoded(&self) -> (u64, u64) {
+        ((self >> 64) as u64, *self as u64)
+    }
+
+    fn from_encoded((high, low): (u64, u64)) -> Option<Self> {
+        Some(Self::from(high) << 64 | Self::from(low))
     }
 }
 

@@ -18,6 +18,7 @@ pub struct RangeDigest {
     pub after: Option<ChunkId>,
     pub last: ChunkId,
     /// The wrapping sum of each chunk's [`Self::term`], so one chunk's change needs no look at the others.
+    #[serde(with = "crate::as_pair")]
     pub sum: u128,
 }
 

@@ -40,6 +40,12 @@ fn an_unknown_field_is_skipped_and_a_missing_one_gets_its_default() {
 }
 
 #[test]
+fn a_digest_keeps_all_its_128_bits() {
+    let digest = catena_types::RangeDigest { after: None, last: Default::default(), sum: u128::MAX - 1 };
+    assert_eq!(encoding::decode(&encoding::encode(&digest)), Ok(digest));
+}
+
+#[test]
 fn huge_lengths_and_deep_nesting_are_errors() {
     let huge = |kind: u8| [&[kind][..], &[0x7f; 8]].concat();
     for bytes in [huge(0x5b), huge(0x7b), huge(0x9b), huge(0xbb), vec![0x81; 1 << 20], vec![0xc0; 1 << 20]] {
