@@ -1,7 +1,6 @@
 //! Bringing a lab and its nodes up and down.
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::directory::{self, Directory};
-use crate::process::{Process, await_exit, find_program, without_descriptors};
+use crate::process::{Process, await_exit, find_program};
 use crate::{Goal, Kind, Node, Options, Plan, etcd, fuse, launch};
 
 /// How long a node that was asked to stop may take before it is killed.
@@ -146,18 +145,6 @@ impl Lab {
         self.plan().check_has(node)?;
         self.stop(&[node])?;
         self.start(node)
-    }
-
-    /// Has `binary` take over a running mount, by its `catena remount`.
-    pub fn upgrade_mount(&self, node: Node, binary: &Path) -> Result<()> {
-        self.running(node)?;
-        let mut command = Command::new(binary);
-        command.arg("remount").arg(self.directory.mount(node.index)).stdin(Stdio::null());
-        let output = without_descriptors(move || command.output());
-        let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "{node} was not upgraded: {}", complaint.trim());
-        Ok(())
     }
 
     /// Restarts every server, one at a time, each only once the cluster has recovered from the one before. `begin` is

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use catena_wire::upgrade::{NodeKind, NodeRelease};
 
+use crate::process::without_descriptors;
 use crate::{Goal, Kind, Lab, Node, poll};
 
 /// How long the cluster may take to become ready for a server's restart, and to recover from it.
@@ -27,7 +28,12 @@ impl Lab {
         let binary = check_binary(binary)?;
         self.record_running_binaries()?;
         if node.kind == Kind::Mount {
-            bail!("a mount cannot be upgraded in place");
+            if self.process_id(node).is_none() {
+                return self.directory.save_binary(node, &binary).and_then(|()| self.start(node));
+            }
+            return self
+                .upgrade_mount(node, &binary)
+                .and_then(|()| self.directory.save_binary(node, &binary));
         }
         if self.process_id(node).is_some() {
             self.await_redundancy().with_context(|| format!("it is not safe to stop {node}"))?;
@@ -37,6 +43,18 @@ impl Lab {
         self.restart_from(node, &previous)
             .with_context(|| format!("{error:#}\nNor does its previous binary run"))?;
         Err(error.context(format!("{node} runs {} again", previous.display())))
+    }
+
+    /// Has `binary` take over a running mount, by its `catena remount`.
+    pub fn upgrade_mount(&self, node: Node, binary: &Path) -> Result<()> {
+        self.running(node)?;
+        let mut command = Command::new(binary);
+        command.arg("remount").arg(self.directory.mount(node.index)).stdin(Stdio::null());
+        let output = without_descriptors(move || command.output());
+        let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{node} was not upgraded: {}", complaint.trim());
+        Ok(())
     }
 
     /// Without a record, a node would move to whichever binary ran the next `lab start`.

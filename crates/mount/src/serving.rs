@@ -117,32 +117,37 @@ impl Server {
 
     /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
     fn hand_over(&self) -> Result<()> {
+        let began = Instant::now();
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
-            .with_context(|| format!("buffered writes did not become durable within {FLUSH_TIMEOUT:?}"))?;
+            .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
-        let quiesced_at = self.quiesce()?;
+        let flush_time = began.elapsed();
+        let stopped_at = self.quiesce()?;
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
-        tracing::info!("handed over, {:?} after the last call", quiesced_at.elapsed());
+        tracing::info!(?flush_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
 
+    /// Returns the time at which new calls began to wait.
     fn quiesce(&self) -> Result<Instant> {
         let began = Instant::now();
-        while !self.workers.quiesce(MAX_QUIESCE_STALL.min(MIN_QUIESCE_STALL + began.elapsed() / 5)) {
+        loop {
+            let limit = MAX_QUIESCE_STALL.min(MIN_QUIESCE_STALL + began.elapsed() / 5);
+            if let Some(stopped_at) = self.workers.quiesce(limit) {
+                return Ok(stopped_at);
+            }
             if began.elapsed() > QUIESCE_TIMEOUT {
                 bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`");
             }
             tracing::info!("calls in flight delay the handover");
             std::thread::sleep(QUIESCE_RETRY_PAUSE);
         }
-        Ok(Instant::now())
     }
 
     fn save_and_close(&self) -> Result<()> {
         let _records = self.workers.adapter.hand_over()?;
-        with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over()).with_context(|| {
-            format!("the last writes did not become durable within {LAST_FLUSH_TIMEOUT:?}")
-        })?;
+        with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over())
+            .context("cannot make the last writes durable")?;
         self.table.close();
         Ok(())
     }
@@ -247,5 +252,8 @@ fn with_timeout<T>(limit: Duration, work: impl FnOnce() -> catena_client::Result
     let raised = interrupt.clone();
     let watch = move || (ended.recv_timeout(limit) == Err(RecvTimeoutError::Timeout)).then(|| raised.raise());
     std::thread::Builder::new().name("timeout".into()).spawn(watch)?;
-    interrupt.guard(work).map_err(|error| anyhow!(error))
+    let is_late = |error: &catena_client::Error| interrupt.is_raised() && error.errno() == libc::EINTR;
+    interrupt.guard(work).map_err(|error| {
+        if is_late(&error) { anyhow!("the cluster did not answer in {limit:?}") } else { error.into() }
+    })
 }

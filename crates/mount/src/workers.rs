@@ -95,6 +95,8 @@ impl Workers {
             gate: Gate::new()?,
             end,
         });
+        // Dropping the adapter would remove its records, which the next process needs if this one fails to start.
+        std::mem::forget(workers.clone());
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
         (0..receivers).try_for_each(|_| workers.spawn(None))?;
         Ok(workers)
@@ -105,19 +107,21 @@ impl Workers {
         self.calls.close();
     }
 
-    /// Stops receiving, and returns true once no call is running. If that takes longer than `limit`, serving goes on and
-    /// this returns false: a call may be waiting for the cluster, or for a request that has not been received.
-    pub fn quiesce(&self, limit: Duration) -> bool {
+    /// Stops receiving, waits until no call is running, and returns when it stopped. If that takes longer than `limit`,
+    /// serving goes on: a call may be waiting for the cluster, or for a request that has not been received.
+    pub fn quiesce(&self, limit: Duration) -> Option<Instant> {
         let attempt = self.gate.attempt();
-        let is_quiesced = poll(LOCK_SUSPEND_TIMEOUT, || !self.calls.suspend(opcode::SETLKW, attempt))
-            && poll(limit, || {
-                self.calls.suspend(opcode::READ, attempt);
-                self.gate.close()
-            });
-        if !is_quiesced {
-            self.resume();
+        let has_no_waiters = poll(LOCK_SUSPEND_TIMEOUT, || !self.calls.suspend(opcode::SETLKW, attempt));
+        let stopped_at = Instant::now();
+        let is_idle = || {
+            self.calls.suspend(opcode::READ, attempt);
+            self.gate.close()
+        };
+        if has_no_waiters && poll(limit, is_idle) {
+            return Some(stopped_at);
         }
-        is_quiesced
+        self.resume();
+        None
     }
 
     /// Undoes [`Self::quiesce`].
