@@ -7,7 +7,6 @@
 //! Nothing above the root can be reached through the mount. The kernel resolves `..` and symbolic links itself, and sends
 //! only names of entries, in directories that it has found below the root.
 
-use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
@@ -15,7 +14,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, InodeId, Kind, ROOT};
 use catena_recovery::{Record, RecoveryTable};
 
-/// The record's value is [`VERSION`], the inode's number in little-endian order, and the path.
+/// The record's value is [`VERSION`], and the inode's number in little-endian order.
 const RECORD: catena_recovery::Kind = catena_recovery::Kind(60);
 const VERSION: u8 = 1;
 
@@ -29,24 +28,19 @@ impl Root {
     /// The root of this mount's earlier serving processes or, if there were none, the directory at `path`.
     pub fn find(client: &Client, path: &Path, recovery: &RecoveryTable) -> Result<Self> {
         if let Some((record, value)) = recovery.take_inherited(RECORD).pop() {
-            let (inode, mounted) = decode(&value).context("cannot read which directory is mounted")?;
-            if mounted != path {
-                let (path, mounted) = (path.display(), mounted.display());
-                tracing::warn!("the mount still shows {mounted}; to show {path}, unmount it and mount again");
-            }
+            let inode = decode(&value).context("cannot read which directory is mounted")?;
             return Ok(Self { inode, _record: record });
         }
         let inode = look_up(client, path)
             .with_context(|| format!("cannot mount the subdirectory {}", path.display()))?;
-        let value = [&[VERSION][..], &inode.0.to_le_bytes(), path.as_os_str().as_bytes()].concat();
+        let value = [&[VERSION][..], &inode.0.to_le_bytes()].concat();
         let record = recovery.insert(RECORD, &value).context("cannot record which directory is mounted")?;
         Ok(Self { inode, _record: record })
     }
 }
 
-fn decode(value: &[u8]) -> Option<(InodeId, &Path)> {
-    let (inode, path) = value.strip_prefix(&[VERSION])?.split_first_chunk()?;
-    Some((InodeId(u64::from_le_bytes(*inode)), Path::new(OsStr::from_bytes(path))))
+fn decode(value: &[u8]) -> Option<InodeId> {
+    Some(InodeId(u64::from_le_bytes(*value.strip_prefix(&[VERSION])?.first_chunk()?)))
 }
 
 /// Parses `--subdir`. The leading slash is optional.

@@ -43,6 +43,11 @@ impl Mount {
         fs::read_to_string("/proc/self/mounts").unwrap().contains(&format!(" {} ", self.path.display()))
     }
 
+    fn remount(&self, flags: &[&str]) -> bool {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_catena"));
+        command.arg("remount").arg(&self.path).arg("--").args(flags).output().unwrap().status.success()
+    }
+
     fn unmount(&self) -> bool {
         shell(r#"fusermount3 -u -z "$1""#, &self.path).status().unwrap().success()
     }
@@ -84,6 +89,7 @@ fn a_mount_of_a_subdirectory_shows_that_directory_and_nothing_above_it() {
 
     fs::rename(team.join("job"), team.join("moved")).unwrap();
     fs::create_dir(team.join("job")).unwrap();
+    assert!(!job.remount(&["--subdir=/team/moved"]) && job.remount(&[]));
     fs::write(job.path.join("file"), "mine").unwrap();
     assert_eq!(fs::read(team.join("moved/file")).unwrap(), b"mine");
 

@@ -45,8 +45,8 @@ impl MountPoint {
             unmount(path)?;
         }
         let path = path.canonicalize().with_context(|| format!("cannot mount on {}", path.display()))?;
-        ensure!(path.is_dir(), "cannot mount on {}: it is not a directory", path.display());
         ensure!(!is_catena(&path), "Catena is already mounted on {}; unmount it first", path.display());
+        ensure!(path.is_dir(), "cannot mount on {}: it is not a directory", path.display());
         Ok(Self { path, descriptor })
     }
 
