@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-confined test-python test-pytorch test-monitoring conformance fuzz demo lint
+.PHONY: build harnesses package test test-confined test-containers test-python test-pytorch test-monitoring conformance fuzz demo lint
 
 build:
 	@scripts/provide compiler
@@ -26,6 +26,11 @@ test:
 test-confined: harnesses
 	@scripts/provide fuse etcd nftables
 	@scripts/test-confined target/release/catena
+
+# The recipe in docs/containers.md, with crashes and upgrades of the mount. Needs root.
+test-containers: build
+	@scripts/provide fuse containers
+	scripts/test-containers target/release/catena
 
 package: build
 	@scripts/provide packaging
