@@ -149,3 +149,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Races: an `O_APPEND` write failed with `EOPNOTSUPP`, once in about 1,000 rounds of appends, truncates and mapped reads. An `RWF_APPEND` write at that moment would have been taken for an overwrite | The kernel ignored a `stat` that reported a shorter file, and then took that same size from a short page read. The mount believed that the kernel had the size already, and so missed the change. A trace of the mount's answers showed this | A short page read counts as a possible size whenever any larger size is possible | `a_short_page_read_can_give_the_kernel_a_size_that_it_ignored_in_a_stat` |
 | Races: while another thread of the host was in `open(O_TRUNC)`, a mapping lost bytes that it had already shown, and an append failed | With `FUSE_ATOMIC_O_TRUNC` the kernel zeroes its size and drops the pages some time after the mount has truncated | [The mount no longer asks for that flag](truncating-opens.md) | `catena-test races DIR --mounts 2 --calls append,overwrite,peek,truncate` |
 | `make test` on a busy machine: with overwrites waiting for dead chains, a write to a healthy file waited too, in two runs of six | The client adds memory in place of what stalled chains hold. Overwrites to dead chains whose first send was still queued, and which therefore did not count as stalled, used that up | Once a chain has stalled, only chains that look healthy get the added memory | `overwrites_that_wait_for_dead_chains_hold_up_no_other_file` |
+| Trying the package: `needrestart` restarted a mount's service and every server on the machine at once | It restarts each service whose program has been replaced | [The package tells it to skip Catena's services](containers-and-package.md#the-package) | `scripts/test-package` |
+| Trying the package: removing it hung for 90 s | The script stopped a meta server and then reloaded systemd, which waited for a mount of that volume in fstab | The script reloads first, then stops the mounts, and then the servers | `scripts/test-package` |
