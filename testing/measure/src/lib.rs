@@ -3,6 +3,7 @@
 mod hot_clients;
 mod loaders;
 mod resync;
+mod takeover;
 mod volumes;
 
 use std::path::Path;
@@ -16,6 +17,8 @@ pub enum Command {
     Loaders(Box<loaders::Rig>),
     /// Measure repair on labs whose drives are throttled
     Resync(resync::Arguments),
+    /// Measure how long calls wait when a client hands over or dies during a checkpoint
+    Takeover(takeover::Arguments),
     /// Measure the metadata service of a running lab that has etcd
     Volumes(volumes::Arguments),
 }
@@ -26,6 +29,7 @@ pub fn run(command: Command, binary: &Path) -> anyhow::Result<()> {
         Command::HotClients(arguments) => hot_clients::run(arguments, binary),
         Command::Loaders(rig) => loaders::run(*rig),
         Command::Resync(arguments) => resync::run(arguments, binary),
+        Command::Takeover(arguments) => takeover::run(arguments, binary),
         Command::Volumes(arguments) => volumes::run(arguments, binary),
     }
 }
