@@ -151,3 +151,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | `make test` on a busy machine: with overwrites waiting for dead chains, a write to a healthy file waited too, in two runs of six | The client adds memory in place of what stalled chains hold. Overwrites to dead chains whose first send was still queued, and which therefore did not count as stalled, used that up | Once a chain has stalled, only chains that look healthy get the added memory | `overwrites_that_wait_for_dead_chains_hold_up_no_other_file` |
 | Trying the package: `needrestart` restarted a mount's service and every server on the machine at once | It restarts each service whose program has been replaced | [The package tells it to skip Catena's services](containers-and-package.md#the-package) | `scripts/test-package` |
 | Trying the package: removing it hung for 90 s | The script stopped a meta server and then reloaded systemd, which waited for a mount of that volume in fstab | The script reloads first, then stops the mounts, and then the servers | `scripts/test-package` |
+| Testing restarts: the holder of a lock that had gone to another host could still truncate the file, or grow it with `fallocate` | Those calls checked the handle's errors before the session had been renewed, and so before the host knew of the loss | They wait for a valid session if the host has a lock on the file, as do `fsync` and `close` | `a_successor_keeps_what_was_promised_and_reports_what_was_lost` |
+| Meta's simulation with restarts: an unlinked file was not collected for an hour | A dead process's first join arrived after its successor's, and opened a session that nobody ended | [Meta refuses the IDs of replaced clients](takeovers.md#what-we-got-wrong) | `SEEDS=1500 cargo test -p catena-meta clients_restart` |
