@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-confined test-containers test-python test-pytorch test-monitoring conformance fuzz demo lint
+.PHONY: build harnesses package test test-confined test-containers test-python test-pytorch test-monitoring conformance fuzz demo lint record-release
 
 build:
 	@scripts/provide compiler
@@ -35,6 +35,12 @@ test-containers: build
 package: build
 	@scripts/provide packaging
 	@deploy/package target/release/catena target/debian
+
+# Replaces the messages and files that `make test` compares with. Run it on the commit that is released.
+record-release:
+	@scripts/provide compiler
+	$(CARGO) test --locked --workspace --test files -- --ignored compatibility::record_release
+	$(CARGO) test --locked --workspace --test files -- compatibility::
 
 test-python: harnesses
 	@scripts/provide linters fuse

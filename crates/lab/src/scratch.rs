@@ -30,9 +30,19 @@ pub struct ScratchLab {
 impl ScratchLab {
     /// Waits while the machine runs as many of this process's labs as it has cores for.
     pub fn up(binary: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        Self::up_from(binary, options, |_| Ok(()))
+    }
+
+    /// As [`Self::up`], but `fill` first puts existing data and credentials into the lab's directory.
+    pub fn up_from(
+        binary: impl AsRef<Path>,
+        options: &Options,
+        fill: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Self> {
         let permit = Permit::take();
         let root = tempfile::Builder::new().prefix("catena-lab-").tempdir();
         let root = root.context("cannot create a temporary directory; set TMPDIR")?;
+        fill(root.path())?;
         let lab = Lab::create(root.path(), binary.as_ref(), options)?;
         let watchdog = watchdog(binary.as_ref(), &root.keep())?;
         let scratch = Self { lab, watchdog, _permit: permit };

@@ -34,6 +34,8 @@ pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
 use catena_types::default_cache_mib;
 use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
+pub use replica::peer_data::{PeerAck, PeerData};
+pub use replica::peers::ChainService;
 
 use crate::server::Server;
 

@@ -7,7 +7,7 @@
 //! - gives a missing field its `#[serde(default)]`, or `None` if it is an `Option`;
 //! - gets [`DecodeError::Unsupported`] for a variant that it does not know, or a value of another type.
 //!
-//! CONTRIBUTING.md has the rules for changing a message, and `testing/compatibility` enforces them. Stored records do
+//! CONTRIBUTING.md has the rules for changing a message, and `make test` enforces them. Stored records do
 //! not use this encoding.
 
 use std::io;

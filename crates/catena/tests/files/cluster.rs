@@ -14,7 +14,7 @@ pub const CHUNK: usize = catena_types::CHUNK_BYTES as usize;
 pub const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
 pub const WRITE: OpenOptions = OpenOptions { write: true, truncate: false, exclusive: false, sync: false };
 
-pub struct Cluster(ScratchLab);
+pub struct Cluster(pub ScratchLab);
 
 impl Cluster {
     pub fn up() -> Self {

@@ -4,6 +4,7 @@ mod ambiguous_writes;
 mod backups;
 mod caching;
 mod cluster;
+mod compatibility;
 mod credentials;
 mod drives;
 mod faults;

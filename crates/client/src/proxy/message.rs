@@ -39,6 +39,7 @@ pub struct FileId {
     pub inode: InodeId,
 }
 
+/// What a process asks of the read proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Lookup { parent: InodeId, name: Vec<u8> },
@@ -50,13 +51,14 @@ pub enum Request {
     Release(FileId),
 }
 
+/// The read proxy's answer to a request.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
     Attributes(InodeId, meta::Attributes),
     Names(Vec<Vec<u8>>),
     Bytes(Bytes),
-    /// This many bytes are at the start of the [window](super::window). The first such reply brings the window's
+    /// This many bytes are at the start of the shared window. The first such reply brings the window's
     /// descriptor.
     InWindow(u32),
     Failed {

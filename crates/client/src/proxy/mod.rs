@@ -23,6 +23,7 @@ use std::os::unix::net::UnixStream;
 
 use catena_types::InodeId;
 pub use client::ProxyClient;
+pub use message::{Reply as ProxyReply, Request as ProxyRequest};
 pub use server::serve_proxy;
 
 use crate::{Attributes, Client, Handle, OpenOptions, Result};

@@ -224,3 +224,18 @@ impl Drop for OutboxWriter {
         self.idle_writer.writer.lock().take();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_have_the_layout_that_earlier_releases_read() {
+        use Kind::*;
+        let kinds = [Request, Response, Busy, TooLarge, Message, Ping, Pong, Unsupported];
+        for (byte, kind) in (0..).zip(kinds) {
+            assert_eq!(Frame::new(kind, 9, &7).0, [1, 0, 0, 0, byte, 9, 0, 0, 0, 0, 0, 0, 0, 7]);
+            assert_eq!(Kind::ALL[usize::from(byte)], kind);
+        }
+    }
+}
