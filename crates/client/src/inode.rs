@@ -417,6 +417,9 @@ mod tests {
             names: true,
             grant: mode.map(|mode| (mode, Layout::default())),
             quota_grant: meta::UNLIMITED,
+            is_immutable: false,
+            frozen_below: 0,
+            origins: Default::default(),
         }
     }
 

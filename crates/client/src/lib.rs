@@ -51,7 +51,9 @@ pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use budget::{Budget, Credit};
 pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
-pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
+pub use catena_wire::meta::{
+    Kind, LockKind, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, SnapshotInfo, VolumeId, XattrMode,
+};
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;
 pub use error::{Error, Result};

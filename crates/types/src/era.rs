@@ -45,6 +45,12 @@ impl Era {
         self.shifted(Self::NUMBER_SHIFT)
     }
 
+    /// Whether a volume whose next number is `next` can spare a block of `count`. The last quarter of each era's
+    /// numbers is kept for ordinary inodes.
+    pub fn has_spare_numbers(next: u64, count: u64) -> bool {
+        next % (1 << Self::NUMBER_SHIFT) + count <= 3 << (Self::NUMBER_SHIFT - 2)
+    }
+
     /// For a volume's log, the chain table, and each chain's version.
     pub fn first_revision(self) -> u64 {
         self.shifted(Self::REVISION_SHIFT)

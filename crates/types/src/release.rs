@@ -25,12 +25,17 @@ pub struct FormatLevel(pub u16);
 
 /// Something that stays off until the cluster has reached its [level](Feature::level).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {}
+pub enum Feature {
+    /// Snapshots. An earlier release cannot read their records, and would overwrite their chunks.
+    Snapshots,
+}
 
 impl Feature {
     /// The first level that allows the feature.
     pub const fn level(self) -> FormatLevel {
-        match self {}
+        match self {
+            Self::Snapshots => FormatLevel(3),
+        }
     }
 }
 
@@ -38,7 +43,7 @@ impl FormatLevel {
     /// The level of a store or a drive that has recorded none.
     pub const FIRST: Self = Self(1);
     /// The highest level that this release knows. A new cluster starts at it.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(3);
 
     /// Whether a cluster at this level may use `feature`.
     pub fn allows(self, feature: Feature) -> bool {

@@ -4,3 +4,4 @@ pub(crate) mod directory;
 pub(crate) mod filter;
 mod namespace;
 pub(crate) mod prefetch;
+mod snapshots;

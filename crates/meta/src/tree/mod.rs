@@ -5,12 +5,15 @@
 //! rewrite's pages were interleaved with other changes.
 
 mod inodes;
+mod members;
 mod names;
 mod queries;
 mod records;
 mod rewrite;
 mod search;
+mod snapshots;
 mod totals;
+mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,11 +22,14 @@ use bytes::Bytes;
 use catena_types::{ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
 pub use inodes::Inodes;
+pub use members::{MemberPage, MemberSet};
 use names::Names;
 pub use names::digest;
 pub use records::*;
 pub use rewrite::Rewrite;
+pub use snapshots::Snapshots;
 pub use totals::Totals;
+pub use views::Listed;
 
 /// The bounds of a range over all clients.
 pub const FIRST_CLIENT: ClientId = ClientId(0);
@@ -62,6 +68,7 @@ pub struct Tree {
     pub sessions: BTreeMap<ClientId, SessionState>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
+    pub snapshots: Snapshots,
     pub quota: Quota,
     /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number.
     pub spared_below: u64,
@@ -128,6 +135,22 @@ impl Tree {
             Change::Quota(quota) => self.quota = quota,
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,
+            Change::Snapshot { id, snapshot } => self.set_snapshot(id, snapshot),
+            Change::Members { id, page, members } => self.set_members((id, page), members),
+            Change::Version { inode, last, version } => {
+                let (versions, version) = (&mut self.snapshots.versions, version.map(|version| *version));
+                set_counted(versions, (inode, last), version, &mut self.totals, |_, it| {
+                    Totals::of_version(it)
+                });
+            }
+            Change::PreservedEntry { directory, cookie, last, link } => {
+                self.set_preserved_entry((directory, cookie, last), link);
+            }
+            Change::FrozenBelow { inode, below } => {
+                set_counted(&mut self.snapshots.frozen_below, inode, below, &mut self.totals, |_, _| {
+                    Totals::of_frozen_bound()
+                });
+            }
         }
     }
 

@@ -1,11 +1,14 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ClientId, Epoch, FormatLevel, InodeId, Layout};
+use catena_types::{ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
 use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use super::MemberPage;
 
 /// An inode's attributes: everything but its layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +153,35 @@ pub struct Garbage {
     pub chunks: Layout,
 }
 
+/// A read-only image of a directory's tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The live directory that it was taken of.
+    pub directory: InodeId,
+    /// That directory's `.snapshots`.
+    pub container: InodeId,
+    pub name: Name,
+    /// The view of `directory`.
+    pub root: InodeId,
+    /// Its views have the `inodes` numbers from this one on.
+    pub first_view: InodeId,
+    pub inodes: u64,
+    pub created: Timestamp,
+    /// Its chunks have lower generations, and its members' later write epochs have higher epochs.
+    pub frozen_below: u64,
+    /// Clients can no longer see it, and its versions are being dropped.
+    pub is_deleted: bool,
+}
+
+/// An inode as it was before a change, kept for the snapshots that hold it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub record: Record,
+    pub layout: Layout,
+    pub xattrs: BTreeMap<Name, Bytes>,
+    pub origins: Origins,
+}
+
 /// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -192,4 +224,14 @@ pub enum Change {
     RangeLease { inode: InodeId, start: u64, lease: Option<(u64, ClientId)> },
     /// The cluster's format level. The first level is never recorded. Each variant below this one needs a level.
     FormatLevel(FormatLevel),
+    /// The snapshot with this ID. It needs `Feature::Snapshots`, as do the variants below.
+    Snapshot { id: u64, snapshot: Option<Snapshot> },
+    /// One page of a snapshot's members.
+    Members { id: u64, page: u64, members: Option<MemberPage> },
+    /// The version of an inode that snapshots up to `last` see.
+    Version { inode: InodeId, last: u64, version: Option<Box<Version>> },
+    /// The version of a directory entry that snapshots up to `last` see.
+    PreservedEntry { directory: InodeId, cookie: u64, last: u64, link: Option<Link> },
+    /// The generation below which deleted snapshots have left a file's chunks frozen.
+    FrozenBelow { inode: InodeId, below: Option<u64> },
 }

@@ -7,13 +7,14 @@ use catena_types::{ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
+use super::snapshots::EntryKey;
 use super::{Change, Inode, Inodes, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is written once; the rest is covered by
 /// the changes that make or remove it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rewrite {
-    begun: bool,
+    stage: Stage,
     inodes: Cursor<InodeId>,
     entries: Cursor<(InodeId, u64)>,
     xattrs: Cursor<(InodeId, Name)>,
@@ -21,12 +22,57 @@ pub struct Rewrite {
     garbage: Cursor<u64>,
 }
 
+/// Every segment of the log stores a pass's position. The first two stages are encoded as they were before there were
+/// snapshots, and only a volume that has had snapshots reaches the third.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    SmallTables,
+    LargeTables,
+    Snapshots(SnapshotCursors),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct SnapshotCursors {
+    table: Cursor<u64>,
+    members: Cursor<(u64, u64)>,
+    versions: Cursor<(InodeId, u64)>,
+    entries: Cursor<EntryKey>,
+    frozen_below: Cursor<InodeId>,
+}
+
+impl SnapshotCursors {
+    fn step(&mut self, tree: &Tree) -> Option<Change> {
+        let snapshots = &tree.snapshots;
+        Some(if let Some((id, snapshot)) = self.table.advance(&snapshots.table) {
+            Change::Snapshot { id, snapshot: Some(snapshot.clone()) }
+        } else if let Some(((id, page), members)) = self.members.advance(&snapshots.members) {
+            Change::Members { id, page, members: Some(members.clone()) }
+        } else if let Some(((inode, last), version)) = self.versions.advance(&snapshots.versions) {
+            Change::Version { inode, last, version: Some(Box::new(version.clone())) }
+        } else if let Some(((directory, cookie, last), link)) = self.entries.advance(&snapshots.entries) {
+            Change::PreservedEntry { directory, cookie, last, link: Some(link.clone()) }
+        } else {
+            let (inode, &below) = self.frozen_below.advance(&snapshots.frozen_below)?;
+            Change::FrozenBelow { inode, below: Some(below) }
+        })
+    }
+}
+
 impl Rewrite {
     /// The next few changes. Empty once the pass is over.
     pub fn step(&mut self, tree: &Tree) -> Vec<Change> {
-        if !std::mem::replace(&mut self.begun, true) {
-            return small_tables(tree);
+        match &mut self.stage {
+            Stage::SmallTables => {
+                self.stage = Stage::LargeTables;
+                small_tables(tree)
+            }
+            Stage::LargeTables => self.step_in_large_tables(tree),
+            Stage::Snapshots(cursors) => Vec::from_iter(cursors.step(tree)),
         }
+    }
+
+    fn step_in_large_tables(&mut self, tree: &Tree) -> Vec<Change> {
         if let Some((inode, stored)) = self.inodes.advance(&tree.inodes) {
             let mut changes = vec![Change::Inode { inode, record: Some(stored.record.clone()) }];
             changes.extend(whole_layout(inode, &stored.layout));
@@ -41,7 +87,9 @@ impl Rewrite {
         } else if let Some((number, garbage)) = self.garbage.advance(&tree.garbage) {
             Change::Garbage { number, garbage: Some(garbage.clone()) }
         } else {
-            return Vec::new();
+            // If there are no snapshots, the pass ends here, and this stage is never stored.
+            self.stage = Stage::Snapshots(SnapshotCursors::default());
+            return self.step(tree);
         };
         vec![change]
     }

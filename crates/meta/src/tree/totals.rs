@@ -2,9 +2,9 @@
 
 use std::ops::{AddAssign, SubAssign};
 
-use catena_types::CHUNK_BYTES;
+use catena_types::{CHUNK_BYTES, Layout};
 
-use super::{Garbage, Inode, Link};
+use super::{Garbage, Inode, Link, MemberPage, Record, Snapshot, Version};
 
 // What each kind of row takes in the log besides its names and values, rounded up.
 const INODE_BYTES: u64 = 52;
@@ -13,6 +13,11 @@ const RUN_BYTES: u64 = 8;
 const CHAIN_BYTES: u64 = 3;
 const ENTRY_BYTES: u64 = 14;
 const XATTR_BYTES: u64 = 16;
+const SNAPSHOT_BYTES: u64 = 64;
+const MEMBER_PAGE_BYTES: u64 = 24;
+const FROZEN_BOUND_BYTES: u64 = 16;
+/// What a version takes besides the inode or the entry that it preserves.
+const VERSION_BYTES: u64 = 8;
 
 /// The sums for a whole tree, or for one of its rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,14 +42,42 @@ impl Inode {
 
 impl Totals {
     pub(super) fn of_inode(inode: &Inode) -> Self {
-        let name = inode.record.position().map(|(_, name)| name.len());
-        let detail = name.or_else(|| inode.record.target().map(|target| target.len())).unwrap_or(0);
-        let runs = inode.layout.runs();
+        Self { allocated_bytes: inode.allocated_bytes(), ..Self::of_record(&inode.record, &inode.layout) }
+    }
+
+    /// A version's chunks are counted where the live file or the collector has them.
+    pub(super) fn of_version(version: &Version) -> Self {
+        let mut totals = Self::of_record(&version.record, &version.layout);
+        totals += Self::of_row(VERSION_BYTES, 0);
+        version.xattrs.iter().for_each(|(name, value)| totals += Self::of_xattr(name, value));
+        totals
+    }
+
+    pub(super) fn of_preserved_entry(link: &Link) -> Self {
+        Self::of_row(ENTRY_BYTES + VERSION_BYTES, link.name.len())
+    }
+
+    pub(super) fn of_snapshot(snapshot: &Snapshot) -> Self {
+        Self::of_row(SNAPSHOT_BYTES, snapshot.name.len())
+    }
+
+    pub(super) fn of_members(page: &MemberPage) -> Self {
+        Self::of_row(MEMBER_PAGE_BYTES, page.stored_bytes())
+    }
+
+    pub(super) fn of_frozen_bound() -> Self {
+        Self::of_row(FROZEN_BOUND_BYTES, 0)
+    }
+
+    fn of_record(record: &Record, layout: &Layout) -> Self {
+        let name = record.position().map(|(_, name)| name.len());
+        let detail = name.or_else(|| record.target().map(|target| target.len())).unwrap_or(0);
+        let runs = layout.runs();
         // Runs share their stripes, and most files have only one.
         let widest = runs.iter().map(|run| run.stripe.stored_length() as u64).max();
         let layout = widest
             .map_or(0, |chains| LAYOUT_BYTES + CHAIN_BYTES * chains + RUN_BYTES * (runs.len() as u64 - 1));
-        Self { allocated_bytes: inode.allocated_bytes(), ..Self::of_row(INODE_BYTES + layout, detail) }
+        Self::of_row(INODE_BYTES + layout, detail)
     }
 
     pub(super) fn of_entry(link: &Link) -> Self {

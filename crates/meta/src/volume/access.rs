@@ -19,7 +19,7 @@ use catena_wire::meta::{Error, Listing, Operation, Reply, Request, VolumeId, Wan
 
 use super::namespace::entry;
 use super::{LEASE_EXPIRES_AFTER, Ticket, Time, Volume};
-use crate::tree::Link;
+use crate::tree::{Link, Listed};
 
 /// How long a guest may take to answer a recall before its session is no longer renewed.
 pub const GUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -91,7 +91,7 @@ impl Volume {
             }
             &mut Operation::List { directory, after, .. } if within(directory).next().is_some() => {
                 let later = within(directory).filter(|((_, cookie), _)| *cookie > after);
-                let entries = later.map(|(&(_, cookie), &link)| entry((cookie, link))).collect();
+                let entries = later.map(|(&(_, cookie), &link)| entry(Listed::new((cookie, link)))).collect();
                 let parent =
                     self.tree.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
                 let newest_cookie = within(directory).next_back().map_or(0, |(&(_, cookie), _)| cookie);
@@ -141,6 +141,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         Operation::LookupWithPrefetch { .. }
         | Operation::Locate { .. }
         | Operation::List { .. }
+        | Operation::ListSnapshots { .. }
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }

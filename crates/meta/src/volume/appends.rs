@@ -437,6 +437,7 @@ impl Volume {
         self.complete_backlog(inode)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
         if self.waiters.is_blocked(inode)
+            || self.is_behind_barrier(inode)
             || cost_bytes >= MAX_BACKLOG_BYTES
             || self.backlogs.cost_bytes >= max_all_bytes
         {

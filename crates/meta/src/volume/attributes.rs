@@ -15,13 +15,14 @@ const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
 
 impl Tree {
     pub(super) fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Reply, Error> {
-        self.inode(inode)?;
-        self.xattrs.get(&(inode, name.to_vec())).cloned().map(Reply::Bytes).ok_or(Error::NoXattr)
+        self.record(inode)?;
+        let found = self.visible_xattrs(inode).find(|(other, _)| *other == name);
+        found.map(|(_, value)| Reply::Bytes(value.clone())).ok_or(Error::NoXattr)
     }
 
     pub(super) fn list_xattrs(&self, inode: InodeId) -> Result<Reply, Error> {
-        self.inode(inode)?;
-        Ok(Reply::Names(self.xattrs_of(inode).map(|(name, _)| name.clone()).collect()))
+        self.record(inode)?;
+        Ok(Reply::Names(self.visible_xattrs(inode).map(|(name, _)| name.clone()).collect()))
     }
 }
 

@@ -77,6 +77,7 @@ impl Volume {
 
     /// Queues the reply. It leaves only when the changes that it depends on, its `gate`, are saved in the store.
     fn answer(&mut self, waiter: &Waiter, response: Response) {
+        self.end_barrier(waiter);
         let gate = self.gate(waiter, &response);
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Err(error) = response
@@ -144,6 +145,8 @@ impl Volume {
     fn execute(&mut self, waiter: &Waiter) -> Attempt<Reply> {
         let client = waiter.client;
         let done = |()| Outcome::Done;
+        self.tree.check_spares_snapshots(&waiter.operation)?;
+        self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
             Operation::Release | Operation::ReportSize { .. } | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
@@ -170,6 +173,7 @@ impl Volume {
             Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
+            Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
             Operation::RequestQuota { inode, epoch, allocated_bytes } => {
                 return Ok(Reply::QuotaGrant(self.request_quota(
@@ -206,6 +210,12 @@ impl Volume {
                 self.rename((*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
+            Operation::CreateSnapshot { directory, name, requester: by } => {
+                self.create_snapshot(waiter, *directory, name, by).map(done)
+            }
+            Operation::DeleteSnapshot { directory, name, requester: by } => {
+                self.delete_snapshot(*directory, name, by).map(done)
+            }
             Operation::SetAttributes { inode, changes } => self.set_attributes(*inode, *changes).map(done),
             Operation::SetXattr { inode, name, value, mode: how } => {
                 self.set_xattr(*inode, name, Some(value), *how).map(done)

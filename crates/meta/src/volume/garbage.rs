@@ -193,6 +193,9 @@ impl Volume {
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
         self.gaps.remove(inode);
+        if self.tree.snapshots.frozen_below.contains_key(&inode) {
+            self.change(Change::FrozenBelow { inode, below: None });
+        }
         self.change(Change::Inode { inode, record: None });
     }
 }

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
 use catena_wire::meta::{
     Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Want,
 };
@@ -20,7 +20,7 @@ use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Record, Taint};
 
 /// A layout with more runs is sent only to a client that asks to read or write.
-const MAX_UNASKED_RUNS: usize = 64;
+pub const MAX_UNASKED_RUNS: usize = 64;
 
 /// The client and the call that an inode's information is for.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,9 @@ pub struct CallContext {
 impl Volume {
     pub(super) fn acquire(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
         let client = context.client;
-        self.tree.inode(inode)?;
+        if !self.tree.inodes.contains_key(&inode) {
+            return Ok(self.describe_view(client, inode, want)?);
+        }
         if matches!(want, Want::Status | Want::Read) {
             self.await_end(inode, context.arrived)?;
             self.decide_proposal(inode)?;
@@ -71,7 +73,7 @@ impl Volume {
         inode: InodeId,
         bytes: &Range<u64>,
     ) -> Attempt<InodeInfo> {
-        let past_end = bytes.end > self.tree.file(inode)?.record.size;
+        let past_end = self.tree.file(inode).is_ok_and(|file| bytes.end > file.record.size);
         let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
         let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
         self.recall_ranges(inode, holes).and(end)?;
@@ -85,6 +87,7 @@ impl Volume {
             self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
             info.grant = Some((hold.mode, self.tree.inodes[&info.inode].layout.clone()));
             info.quota_grant = self.top_up_quota_grant(info.inode, 0);
+            info.frozen_below = self.tree.frozen_below(info.inode);
         }
     }
 
@@ -211,7 +214,7 @@ impl Volume {
         }
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
-        } else if self.waiters.is_blocked(inode) {
+        } else if self.waiters.is_blocked(inode) || self.barrier_withholds(inode, want) {
             return Err(AttemptError::Wait(inode));
         } else if want == Want::Read {
             self.reading_mode(client, inode)?
@@ -271,6 +274,32 @@ impl Volume {
 
     fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<LeaseMode>) -> InodeInfo {
         let serial = self.next_serial();
+        let names = self.hold(client, inode, serial, mode);
+        let quota_grant =
+            if let Some(LeaseMode::Owned(_)) = mode { self.top_up_quota_grant(inode, 0) } else { 0 };
+        let stored = &self.tree.inodes[&inode];
+        InodeInfo {
+            inode,
+            serial,
+            attributes: self.attributes(inode, &stored.record),
+            target: stored.record.target(),
+            names,
+            grant: mode.map(|mode| (mode, stored.layout.clone())),
+            quota_grant,
+            is_immutable: false,
+            frozen_below: mode.and_then(LeaseMode::epoch).map_or(0, |_| self.tree.frozen_below(inode)),
+            origins: self.tree.origins(inode),
+        }
+    }
+
+    /// Records the hold that an inode's information makes. Returns whether it comes with a names lease.
+    pub(super) fn hold(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        serial: Serial,
+        mode: Option<LeaseMode>,
+    ) -> bool {
         let now = self.now.moment;
         let names = self.contention.may_grant_names(inode, now)
             && self.leases.get(inode, client).is_none_or(|hold| !hold.names.recalled);
@@ -283,35 +312,33 @@ impl Volume {
                 (hold.mode, hold.mode_granted, hold.until) = (mode, serial, now + DIRECTORY_LEASE_WAIT);
             }
         });
-        let quota_grant =
-            if let Some(LeaseMode::Owned(_)) = mode { self.top_up_quota_grant(inode, 0) } else { 0 };
-        let stored = &self.tree.inodes[&inode];
-        let attributes = self.attributes(inode, &stored.record);
-        let grant = mode.map(|mode| (mode, stored.layout.clone()));
-        InodeInfo { inode, serial, attributes, target: stored.record.target(), names, grant, quota_grant }
+        names
     }
 
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
-        let Record { kind, permissions, uid, gid, links, device, size, accessed, modified, changed, .. } =
-            *record;
         // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
-        let allocated_bytes =
-            self.tree.inodes[&inode].allocated_bytes_with(self.tree.leased_chunk_count(inode), size);
-        let has_xattrs = record.has_xattrs;
-        Attributes {
-            kind,
-            permissions,
-            uid,
-            gid,
-            links,
-            device,
-            size,
-            allocated_bytes,
-            gaps_end: self.gaps.end(inode),
-            accessed,
-            modified,
-            changed,
-            has_xattrs,
-        }
+        let chunks = self.tree.inodes[&inode].layout.chunk_count() + self.tree.leased_chunk_count(inode);
+        attributes(record, chunks, self.gaps.end(inode))
+    }
+}
+
+/// What `stat` reports of an inode that has this record and so many chunks.
+pub fn attributes(record: &Record, chunks: u64, gaps_end: u64) -> Attributes {
+    let Record { kind, permissions, uid, gid, links, device, size, accessed, modified, changed, .. } =
+        *record;
+    Attributes {
+        kind,
+        permissions,
+        uid,
+        gid,
+        links,
+        device,
+        size,
+        allocated_bytes: chunks.saturating_mul(CHUNK_BYTES.into()).min(size),
+        gaps_end,
+        accessed,
+        modified,
+        changed,
+        has_xattrs: record.has_xattrs,
     }
 }

@@ -10,7 +10,7 @@ use catena_types::InodeId;
 
 use super::Output;
 use crate::log::Group;
-use crate::tree::{Change, Record, Tree, digest};
+use crate::tree::{Change, Record, Snapshot, Tree, digest};
 
 /// The group that must be durable before an output is released. The default waits for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +47,7 @@ impl Journal {
             | Change::WriteEpoch { inode, .. }
             | Change::Appending { inode, .. }
             | Change::Proposal { inode, .. }
+            | Change::Snapshot { snapshot: Some(Snapshot { root: inode, .. }), .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);

@@ -110,7 +110,7 @@ impl Volume {
 
     /// The first live lock in the way. An expired session in the way loses all its locks on the inode.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
-        self.tree.inode(inode)?;
+        self.tree.record(inode)?;
         if wanted.lock.first > wanted.lock.last {
             return Err(Error::Invalid);
         }

@@ -3,7 +3,7 @@
 //!
 //! A call is *attempted*. An attempt that conflicts with a client's lease sends the recalls, makes none of
 //! its own changes, and parks on that inode. It is later attempted again from the start. A waiting call
-//! therefore holds nothing, and calls cannot deadlock.
+//! therefore holds nothing, and calls cannot deadlock. The exception is a snapshot's barrier (`snapshots`).
 //!
 //! Invariants:
 //! - No reply or job is released before the changes that it depends on are durable (`journal`). The exception
@@ -26,6 +26,7 @@
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Gaps`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
+//! | Snapshots | `snapshots` | `Barriers`, `Deletion` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 
 mod access;
@@ -48,6 +49,7 @@ mod proposals;
 mod quota;
 mod range_leases;
 mod sessions;
+mod snapshots;
 mod takeovers;
 #[cfg(test)]
 mod tests;
@@ -75,6 +77,7 @@ use self::journal::{Gate, Journal};
 use self::quota::QuotaLedger;
 use self::range_leases::RangeRecalls;
 use self::sessions::Sessions;
+use self::snapshots::{Barriers, Deletion};
 use self::waiters::Waiters;
 use crate::log::Writer;
 use crate::tree::{Change, Record, Tree};
@@ -185,6 +188,8 @@ pub struct Volume {
     gaps: Gaps,
     quota_ledger: QuotaLedger,
     cleanup: Cleanup,
+    barriers: Barriers,
+    deletion: Option<Deletion>,
 }
 
 impl Volume {
@@ -213,6 +218,8 @@ impl Volume {
             jobs: Jobs::default(),
             gaps: Gaps::default(),
             quota_ledger: QuotaLedger::default(),
+            barriers: Barriers::default(),
+            deletion: None,
         };
         if volume.tree.inodes.is_empty() {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
@@ -277,6 +284,7 @@ impl Volume {
         self.range_recalls.forget_old(now.moment);
         self.remind_of_orphans();
         self.remove_unused_inodes();
+        self.tick_deletion();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -357,6 +365,9 @@ impl Volume {
     }
 
     fn change(&mut self, change: Change) {
+        if !self.tree.snapshots.table.is_empty() {
+            self.preserve_before(&change);
+        }
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
     }

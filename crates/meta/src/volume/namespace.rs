@@ -14,7 +14,7 @@ use super::journal::Gate;
 use super::leases::Right;
 use super::sessions::MAX_HOLDS;
 use super::{Attempt, Volume};
-use crate::tree::{Change, Detail, Link, Record, Tree};
+use crate::tree::{Change, Detail, Link, Listed, Record, Tree};
 
 const MAX_LINKS: u32 = i32::MAX as u32;
 const MAX_LISTED: u32 = 4096;
@@ -26,29 +26,30 @@ const SET_GROUP_ID: u16 = 0o2000;
 /// A directory, and a name in it.
 type Path<'a> = (InodeId, &'a [u8]);
 
-pub(super) fn entry((cookie, link): (u64, &Link)) -> Entry {
-    Entry { name: link.name.to_vec(), inode: link.inode, kind: link.kind, cookie }
+pub(super) fn entry(Listed { cookie, name, inode, kind }: Listed) -> Entry {
+    Entry { name: name.to_vec(), inode, kind, cookie }
 }
 
 /// The checks and the calls that only read the tree.
 impl Tree {
     pub(super) fn check_names(&self, inode: InodeId, names: &[(InodeId, Name)]) -> Result<Reply, Error> {
         let leads_there = |(parent, name): &(InodeId, Name)| {
-            self.find(*parent, name).is_some_and(|(_, link)| link.inode == inode)
+            self.resolve(*parent, name).is_some_and(|entry| entry.inode == inode)
         };
         if names.iter().all(leads_there) { Ok(Reply::Done) } else { Err(Error::NotFound) }
     }
 
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
-        let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
-        let mut rest = self.entries_from(directory, after.saturating_add(1));
+        self.directory(directory)?;
+        let (parent, newest_cookie) = (self.parent(directory)?, self.newest_cookie(directory));
+        let mut rest = self.listed_from(directory, after.saturating_add(1));
         let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
-        let newest_cookie = self.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
         Ok(Reply::Listing(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie }))
     }
 
-    fn directory(&self, inode: InodeId) -> Result<&Record, Error> {
-        let record = &self.inode(inode)?.record;
+    /// The record of a live directory, or of one in a snapshot.
+    pub(super) fn directory(&self, inode: InodeId) -> Result<&Record, Error> {
+        let record = self.record(inode)?;
         if record.kind == Kind::Directory { Ok(record) } else { Err(Error::NotDirectory) }
     }
 
@@ -81,18 +82,19 @@ impl Tree {
         match (kind == Kind::Directory, as_directory) {
             (true, false) => Err(Error::IsDirectory),
             (false, true) => Err(Error::NotDirectory),
-            (true, true) if self.entries_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
+            (true, true) if self.listed_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
+            (true, true) if self.container_of(inode).is_some() => Err(Error::HasSnapshots),
             _ => Ok(()),
         }
     }
 
     /// Whether a linked directory is `ancestor`, or lies below it.
-    fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
+    pub(super) fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
         let above = |inode: &InodeId| self.inodes[inode].record.position().map(|(parent, _)| parent);
         std::iter::successors(Some(directory), above).any(|inode| inode == ancestor)
     }
 
-    fn find_checked(&self, (directory, name): Path) -> Result<Option<(u64, &Link)>, Error> {
+    fn find_checked(&self, (directory, name): Path) -> Result<Option<Listed<'_>>, Error> {
         if self.directory(directory)?.links == 0 {
             Err(Error::NotFound)
         } else if name.len() > MAX_NAME_BYTES {
@@ -100,7 +102,7 @@ impl Tree {
         } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
             Err(Error::Invalid)
         } else {
-            Ok(self.find(directory, name))
+            Ok(self.resolve(directory, name))
         }
     }
 
@@ -132,15 +134,15 @@ impl Volume {
         name: &[u8],
         want: Want,
     ) -> Attempt<Reply> {
-        let directory = self.tree.directory(parent)?;
         if name == b"." || name == b".." {
-            let inode = directory.position().filter(|_| name == b"..").map_or(parent, |(above, _)| above);
+            self.tree.directory(parent)?;
+            let inode = if name == b".." { self.tree.parent(parent)? } else { parent };
             let mut info = self.acquire(context, inode, want)?;
             // No recall would tell that this entry has changed.
             info.names = false;
             return Ok(reply(info));
         }
-        let inode = self.tree.find_checked((parent, name))?.ok_or(Error::NotFound)?.1.inode;
+        let inode = self.tree.find_checked((parent, name))?.ok_or(Error::NotFound)?.inode;
         if !self.is_local(inode) {
             return Ok(Reply::Volume(VolumeId::of(inode)));
         }
@@ -156,8 +158,8 @@ impl Volume {
         scan_cursor: Option<u64>,
     ) -> Attempt<Reply> {
         let (info, cookie) =
-            match (self.lookup(context, parent, name, Want::Name)?, self.tree.find(parent, name)) {
-                (Reply::InodeInfo(info), Some((cookie, _))) => (info, cookie),
+            match (self.lookup(context, parent, name, Want::Name)?, self.tree.resolve(parent, name)) {
+                (Reply::InodeInfo(info), Some(entry)) => (info, entry.cookie),
                 (reply, _) => return Ok(reply),
             };
         // A scan is only a guess, and thousands of clients may be making it at once, so it must not use up
@@ -168,7 +170,7 @@ impl Volume {
         let from = scan_cursor.unwrap_or(cookie + 1);
         let (following, end) = self.durable_entries(parent, from, count);
         let after = if scan_cursor.is_some() { cookie + 1 } else { end };
-        let next = self.tree.entries_from(parent, after).next().map_or(0, |(cookie, _)| cookie);
+        let next = self.tree.listed_from(parent, after).next().map_or(0, |entry| entry.cookie);
         let describe = |(name, inode)| Ok((name, self.acquire(context, inode, Want::Name)?));
         let following = following.into_iter().map(describe).collect::<Attempt<_>>()?;
         Ok(Reply::Found(Box::new(Found {
@@ -183,10 +185,10 @@ impl Volume {
     /// reply. Also returns the cookie to go on from.
     fn durable_entries(&self, directory: InodeId, from: u64, count: u32) -> (Vec<(Name, InodeId)>, u64) {
         let is_durable = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
-        let entries = || self.tree.entries_from(directory, from).take(count as usize);
-        let settled = entries().map(|(_, link)| link).filter(|link| is_durable(link.inode));
-        let end = entries().last().map_or(from, |(cookie, _)| cookie + 1);
-        (settled.map(|link| (link.name.to_vec(), link.inode)).collect(), end)
+        let mut end = from;
+        let entries = self.tree.listed_from(directory, from).take(count as usize);
+        let settled = entries.inspect(|entry| end = entry.cookie + 1).filter(|entry| is_durable(entry.inode));
+        (settled.map(|entry| (entry.name.to_vec(), entry.inode)).collect(), end)
     }
 
     pub(super) fn create(
@@ -382,13 +384,13 @@ impl Volume {
 
     fn movable(&self, path: Path) -> Result<Option<(InodeId, Kind)>, Error> {
         match self.tree.find_checked(path)? {
-            Some((_, link)) if !self.is_local(link.inode) => Err(Error::VolumeRoot),
-            found => Ok(found.map(|(_, link)| (link.inode, link.kind))),
+            Some(entry) if !self.is_local(entry.inode) => Err(Error::VolumeRoot),
+            found => Ok(found.map(|entry| (entry.inode, entry.kind))),
         }
     }
 
     /// Recalls, all at once, what covers the entries of `directories` and the names of `inodes`.
-    fn recall_for(&mut self, directories: &[InodeId], inodes: &[InodeId]) -> Attempt {
+    pub(super) fn recall_for(&mut self, directories: &[InodeId], inodes: &[InodeId]) -> Attempt {
         let mut result = Ok(());
         for &inode in directories.iter().chain(inodes) {
             if self.tree.is_directory(inode) {
@@ -408,7 +410,7 @@ impl Volume {
     }
 
     /// A name that is replaced keeps its cookie, so that a listing in progress meets it exactly once.
-    fn set_entry(&mut self, (directory, name): Path, target: Option<(InodeId, Kind)>) {
+    pub(super) fn set_entry(&mut self, (directory, name): Path, target: Option<(InodeId, Kind)>) {
         let old = self.tree.find(directory, name).map(|(cookie, link)| (cookie, link.kind));
         let cookie = old.map_or_else(|| self.next_number(), |(cookie, _)| cookie);
         let link = target.map(|(inode, kind)| Link { name: name.into(), inode, kind });
@@ -432,7 +434,7 @@ impl Volume {
         });
     }
 
-    fn drop_link(&mut self, inode: InodeId) {
+    pub(super) fn drop_link(&mut self, inode: InodeId) {
         let wall = self.now.wall;
         self.update(inode, |record| {
             record.links = if record.kind == Kind::Directory { 0 } else { record.links - 1 };
@@ -444,6 +446,6 @@ impl Volume {
     }
 }
 
-fn position((parent, name): Path) -> Option<Box<Detail>> {
+pub(super) fn position((parent, name): Path) -> Option<Box<Detail>> {
     Some(Box::new(Detail::Position { parent, name: name.to_vec() }))
 }

@@ -232,7 +232,7 @@ impl Volume {
 
     /// Parks a call until the next tick, at which every waiting call is attempted again. No file has inode
     /// number 0, so nothing wakes the call sooner.
-    fn wait_for_time(&self) -> AttemptError {
+    pub(super) fn wait_for_time(&self) -> AttemptError {
         AttemptError::Wait(self.settings.volume.inode(0))
     }
 }

@@ -354,13 +354,14 @@ impl Volume {
     /// Whether the inode exists, and the client still has the write lease and the locks that it claims.
     fn is_claim_valid(&self, client: ClientId, claim: &Claim) -> bool {
         let mode = self.leases.get(claim.inode, client).map_or(LeaseMode::None, |hold| hold.mode);
-        self.tree.inodes.contains_key(&claim.inode)
+        self.tree.record(claim.inode).is_ok()
             && (claim.mode.epoch().is_none() || claim.mode == mode)
             && (!claim.locked || self.tree.has_locks(claim.inode, client))
     }
 
     fn reclaim(&mut self, client: ClientId, claim: Claim, expired: bool) {
-        if !self.tree.inodes.contains_key(&claim.inode) {
+        let is_snapshot_root = || self.tree.view(claim.inode).is_some_and(|it| it.snapshot.root == it.inode);
+        if !self.tree.inodes.contains_key(&claim.inode) && !is_snapshot_root() {
             return;
         }
         let valid = !expired && self.is_claim_valid(client, &claim);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Serial;
+use super::{MAX_SNAPSHOTS_PER_DIRECTORY, MAX_SNAPSHOTS_PER_VOLUME, Serial};
 
 /// Why meta refused a request. The client handles the first six itself; [`Error::errno`] gives what applications see of
 /// the rest.
@@ -121,6 +121,43 @@ pub enum Error {
     /// The client's credentials do not let it read this volume.
     #[error("these credentials are not for this volume; `catena credentials show FILE` says what they allow")]
     Forbidden,
+    /// The inode is in a snapshot, or is a `.snapshots` directory.
+    #[error("snapshots cannot be changed; 'catena snapshot delete' removes one")]
+    Immutable,
+    /// The name cannot be given to a snapshot.
+    #[error(
+        "a snapshot's name must have 1 to 255 bytes, no '/' or control character, and not be '.' or '..'"
+    )]
+    BadSnapshotName,
+    /// The directory has a snapshot of that name.
+    #[error("the directory already has a snapshot of that name")]
+    SnapshotExists,
+    /// The directory has no snapshot of that name.
+    #[error("the directory has no snapshot of that name")]
+    NoSnapshot,
+    /// The tree contains a graft.
+    #[error("another volume is attached below the directory, and a snapshot cannot cross volumes")]
+    SnapshotCrossesVolumes,
+    /// The directory has an ordinary entry named `.snapshots`.
+    #[error("the directory has an ordinary entry named '.snapshots'; rename or remove it first")]
+    SnapshotsNameTaken,
+    /// The directory or its volume has the maximum number of snapshots.
+    #[error(
+        "too many snapshots: a directory may have {MAX_SNAPSHOTS_PER_DIRECTORY} and a volume {MAX_SNAPSHOTS_PER_VOLUME}; delete some"
+    )]
+    TooManySnapshots,
+    /// The cluster's format level is too low for the feature.
+    #[error("this feature stays off until the upgrade is finalised: run 'catena upgrade finalise'")]
+    NotFinalised,
+    /// The requester neither owns the directory nor is root.
+    #[error("only the directory's owner and root may create and delete its snapshots")]
+    MayNotSnapshot,
+    /// Some file in the tree could not be flushed or repaired in time. No snapshot was taken.
+    #[error("no snapshot was taken, as the tree's writes could not be flushed in time; see 'catena status'")]
+    SnapshotTimedOut,
+    /// The directory to remove or replace has no entries, but has snapshots.
+    #[error("the directory has snapshots; delete them first with 'catena snapshot delete'")]
+    HasSnapshots,
 }
 
 impl Error {
@@ -128,24 +165,26 @@ impl Error {
     pub fn errno(self) -> i32 {
         match self {
             Self::Stale => libc::ESTALE,
-            Self::NotFound => libc::ENOENT,
-            Self::Exists => libc::EEXIST,
+            Self::NotFound | Self::NoSnapshot => libc::ENOENT,
+            Self::Exists | Self::SnapshotExists | Self::SnapshotsNameTaken => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,
-            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::NotEmpty | Self::HasSnapshots => libc::ENOTEMPTY,
             Self::NameTooLong => libc::ENAMETOOLONG,
-            Self::Invalid => libc::EINVAL,
-            Self::NotPermitted | Self::Sticky | Self::NeedsAdmin => libc::EPERM,
-            Self::CrossVolume => libc::EXDEV,
+            Self::Invalid | Self::BadSnapshotName => libc::EINVAL,
+            Self::NotPermitted | Self::Sticky | Self::NeedsAdmin | Self::MayNotSnapshot => libc::EPERM,
+            Self::CrossVolume | Self::SnapshotCrossesVolumes => libc::EXDEV,
             Self::VolumeRoot => libc::EBUSY,
-            Self::TooManyLinks => libc::EMLINK,
+            Self::TooManyLinks | Self::TooManySnapshots => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
             Self::ByteQuota | Self::FileQuota => libc::EDQUOT,
             Self::WouldBlock => libc::EAGAIN,
             Self::TooManyLocks | Self::MayNotLock => libc::ENOLCK,
-            Self::ReadOnly => libc::EROFS,
+            Self::ReadOnly | Self::Immutable => libc::EROFS,
+            Self::NotFinalised => libc::EOPNOTSUPP,
+            Self::SnapshotTimedOut => libc::ETIMEDOUT,
             Self::Forbidden | Self::MayNotMove => libc::EACCES,
             Self::NotLeader
             | Self::Rejoin { .. }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::{Epoch, InodeId, Layout};
+use catena_types::{Epoch, InodeId, Layout, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::Attributes;
@@ -96,6 +96,16 @@ pub struct InodeInfo {
     pub grant: Option<(LeaseMode, Layout)>,
     /// With a grant of `Owned`: the allocated size up to which the client may grow the file without asking.
     pub quota_grant: u64,
+    /// The inode is in a snapshot. Nothing about it ever changes, and its number is never used again. Only the names
+    /// lease on a snapshot's root is ever recalled.
+    #[serde(default)]
+    pub is_immutable: bool,
+    /// With a write mode: chunks of a lower generation are *frozen*. A snapshot may share them, so nobody patches them.
+    #[serde(default)]
+    pub frozen_below: u64,
+    /// Says which of the layout's chunks are stored under another inode's number.
+    #[serde(default)]
+    pub origins: Origins,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

@@ -42,6 +42,7 @@ mod error;
 mod inode;
 mod lease;
 mod requester;
+mod snapshot;
 mod usage;
 
 use std::ops::Range;
@@ -54,6 +55,7 @@ pub use inode::*;
 pub use lease::*;
 pub use requester::*;
 use serde::{Deserialize, Serialize};
+pub use snapshot::*;
 pub use usage::*;
 
 use crate::manager::ServiceKind;
@@ -560,6 +562,30 @@ pub enum Operation {
         /// The lock that the caller would like to take.
         lock: Lock,
     },
+
+    /// Takes a snapshot of a directory's tree, once every write to the tree that has returned is published.
+    CreateSnapshot {
+        /// The top of the tree.
+        directory: InodeId,
+        /// The snapshot's name in the directory's [`SNAPSHOTS_DIRECTORY`].
+        name: Name,
+        /// The user, who must own the directory or be root.
+        requester: Requester,
+    },
+    /// Deletes a snapshot. Its inodes are [`Error::Stale`] from then on.
+    DeleteSnapshot {
+        /// The directory that the snapshot was taken of.
+        directory: InodeId,
+        /// The snapshot's name.
+        name: Name,
+        /// The user, who must own the directory or be root.
+        requester: Requester,
+    },
+    /// Lists a directory's snapshots. Answered with [`Reply::Snapshots`].
+    ListSnapshots {
+        /// The directory that the snapshots were taken of.
+        directory: InodeId,
+    },
 }
 
 impl Operation {
@@ -766,6 +792,8 @@ pub enum Reply {
         /// The file is being written, so the size and the layout may be out of date.
         is_being_written: bool,
     },
+    /// A directory's snapshots, oldest first.
+    Snapshots(Vec<SnapshotInfo>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

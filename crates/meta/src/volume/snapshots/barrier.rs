@@ -1,0 +1,151 @@
+//! Brings a tree to rest, so that a snapshot of it can be taken in one attempt.
+//!
+//! A barrier has two stages. First it walks the tree to find the members, a step at each attempt so that the volume goes
+//! on serving. Calls that would change the tree's entries wait from then on, which keeps the result exact. Then it
+//! recalls the leases on the members that are being written, and repairs them. Calls that would start to write a member
+//! wait from then on, so they cannot starve the snapshot. Nothing outside the tree waits.
+//!
+//! This is the one case in which a waiting call holds something. It cannot deadlock, because no client needs a new
+//! lease or entry in order to answer a recall. A barrier is not stored: after a failover, the retried call begins again.
+
+use std::time::Duration;
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{Error, Kind, Operation, VolumeId, Want};
+
+use super::changed_entries;
+use crate::tree::{MemberSet, Taint, Tree};
+use crate::volume::waiters::Waiter;
+use crate::volume::{Attempt, AttemptError, Volume};
+
+/// Long enough to outwait a dead writer's session and repair its files. After that the snapshot fails, so that one
+/// unavailable chain does not hold up all of the tree's writers.
+pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(30);
+/// One step of the walk takes a few milliseconds.
+const ENTRIES_PER_STEP: usize = 100_000;
+/// Finding a directory's first entry costs about as much as reading this many.
+const DIRECTORY_COST: usize = 4;
+
+/// A volume has one barrier at a time.
+#[derive(Debug, Default)]
+pub struct Barriers {
+    current: Option<Barrier>,
+    /// The next barrier begins later than this, so that the calls which waited for the last one get their turn.
+    last_ended: Moment,
+}
+
+#[derive(Debug)]
+struct Barrier {
+    /// The client and the sequence number of the call that creates the snapshot.
+    call: (ClientId, u64),
+    root: InodeId,
+    began: Moment,
+    members: MemberSet,
+    /// The directories that have yet to be read, each with the cookie to go on from.
+    unread: Vec<(InodeId, u64)>,
+}
+
+impl Barrier {
+    fn new(call: (ClientId, u64), root: InodeId, began: Moment) -> Self {
+        let mut members = MemberSet::default();
+        members.insert(root);
+        Self { call, root, began, members, unread: vec![(root, 0)] }
+    }
+
+    fn walk_one_step(&mut self, tree: &Tree) -> Result<(), Error> {
+        let mut cost = 0;
+        while let Some((directory, first)) = self.unread.pop_if(|_| cost < ENTRIES_PER_STEP) {
+            cost += DIRECTORY_COST;
+            for (cookie, link) in tree.entries_from(directory, first).filter(|(_, it)| !tree.is_hidden(it)) {
+                if VolumeId::of(link.inode) != VolumeId::of(directory) {
+                    return Err(Error::SnapshotCrossesVolumes);
+                }
+                self.members.insert(link.inode);
+                self.unread.extend((link.kind == Kind::Directory).then_some((link.inode, 0)));
+                cost += 1;
+                if cost >= ENTRIES_PER_STEP {
+                    self.unread.push((directory, cookie + 1));
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the walk is over, and has found the inode.
+    fn covers(&self, inode: InodeId) -> bool {
+        self.unread.is_empty() && self.members.contains(inode)
+    }
+}
+
+impl Volume {
+    /// Succeeds once the call has the barrier, and the barrier has found all of its members.
+    pub(super) fn find_members(&mut self, waiter: &Waiter, root: InodeId) -> Attempt {
+        let (call, now) = ((waiter.client, waiter.sequence), self.now.moment);
+        if self.barriers.current.is_none() && now > self.barriers.last_ended {
+            self.barriers.current = Some(Barrier::new(call, root, now));
+        }
+        let Some(barrier) = self.barriers.current.as_mut().filter(|it| it.call == call && it.root == root)
+        else {
+            return Err(self.wait_for_time());
+        };
+        if now - barrier.began >= BARRIER_TIMEOUT {
+            return Err(Error::SnapshotTimedOut.into());
+        }
+        barrier.walk_one_step(&self.tree)?;
+        if barrier.unread.is_empty() { Ok(()) } else { Err(self.wait_for_time()) }
+    }
+
+    /// Succeeds once no member has a write epoch or an unwritten append. Works on all such members at once.
+    pub(super) fn quiesce_members(&mut self) -> Attempt {
+        let appended = self.tree.appending.keys().filter(|&&inode| self.backlogs.is_pending(inode));
+        let written = self.tree.write_epochs.keys().chain(appended).copied();
+        let mut result = Ok(());
+        for inode in Vec::from_iter(written.filter(|&inode| self.is_behind_barrier(inode))) {
+            match self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail)) {
+                Ok(()) if !self.tree.write_epochs.contains_key(&inode) => {}
+                Ok(()) => result = Err(AttemptError::Wait(inode)),
+                // The call parks on the last file, whose recall went out last, so that it is seldom woken in vain.
+                Err(wait @ AttemptError::Wait(_)) => result = Err(wait),
+                Err(failure) => return Err(failure),
+            }
+        }
+        result
+    }
+
+    /// For the call that has the barrier, in the attempt that ends the call.
+    pub(super) fn take_members(&mut self) -> MemberSet {
+        std::mem::take(&mut self.barriers.current.as_mut().expect("the call has the barrier").members)
+    }
+
+    /// Ends the barrier if it belongs to this call, which is being answered.
+    pub(in crate::volume) fn end_barrier(&mut self, waiter: &Waiter) {
+        if self.barriers.current.take_if(|it| it.call == (waiter.client, waiter.sequence)).is_some() {
+            self.barriers.last_ended = self.now.moment;
+            self.waiters.wake_all();
+        }
+    }
+
+    /// Makes an operation wait if it would change the entries of a tree that has a barrier, or the size of a member.
+    pub(in crate::volume) fn pass_barrier(&self, operation: &Operation) -> Attempt {
+        let Some(barrier) = &self.barriers.current else { return Ok(()) };
+        let is_linked = |parent| self.tree.inode(parent).is_ok_and(|parent| parent.record.links > 0);
+        let is_within = |parent| is_linked(parent) && self.tree.is_within(parent, barrier.root);
+        let is_held_up = match *operation {
+            Operation::SetAttributes { inode, changes } => changes.size.is_some() && barrier.covers(inode),
+            _ => changed_entries(operation).any(|(parent, _)| is_within(parent)),
+        };
+        if is_held_up { Err(self.wait_for_time()) } else { Ok(()) }
+    }
+
+    /// Whether new write leases and appends on the file must wait for a snapshot.
+    pub(in crate::volume) fn is_behind_barrier(&self, inode: InodeId) -> bool {
+        self.barriers.current.as_ref().is_some_and(|barrier| barrier.covers(inode))
+    }
+
+    /// Whether a new lease must wait for a snapshot. A reader waits only until its own file is at rest, since a repair
+    /// needs a moment without readers.
+    pub(in crate::volume) fn barrier_withholds(&self, inode: InodeId, want: Want) -> bool {
+        self.is_behind_barrier(inode) && (want != Want::Read || self.tree.write_epochs.contains_key(&inode))
+    }
+}

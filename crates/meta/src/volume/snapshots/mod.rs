@@ -1,0 +1,236 @@
+//! Snapshots: read-only images of a directory's tree, which share everything that has not changed with the live tree.
+//!
+//! A snapshot is taken behind a `barrier`, which finds its members and waits until none of them is being written. From
+//! then on, each member's old value is [preserved](crate::tree::Snapshots) before its first change. Clients read the
+//! snapshot through `views`, and `deletion` drops what only that snapshot needed.
+//!
+//! A directory's snapshots are the entries of a *container*: a real directory named `.snapshots`, which exists while
+//! there are any. Ordinary leases cover the container and its entries. Its parent's listing, link count and times do
+//! not show it.
+//!
+//! Invariants:
+//! - A snapshot is taken in one attempt, in which no member has a write epoch or an unwritten append. So it holds every
+//!   write that has returned, and every later write epoch is above its `frozen_below`.
+//! - A version is logged in the same group as the change that it preserves from, and ahead of it.
+//! - No ordinary call changes a view or a container.
+
+mod barrier;
+mod deletion;
+mod views;
+
+use catena_types::{Era, Feature, InodeId};
+use catena_wire::meta::{
+    Error, Kind, MAX_NAME_BYTES, MAX_SNAPSHOTS_PER_DIRECTORY, MAX_SNAPSHOTS_PER_VOLUME, Operation, Reply,
+    Requester, SNAPSHOTS_DIRECTORY, SnapshotInfo,
+};
+
+pub use self::barrier::Barriers;
+pub use self::deletion::Deletion;
+use super::namespace::position;
+use super::waiters::Waiter;
+use super::{Attempt, Volume};
+use crate::tree::{Change, Link, MemberSet, Record, Snapshot, Tree, Version};
+
+/// Whoever may enter a directory may enter and list its container.
+const CONTAINER_PERMISSIONS: u16 = 0o555;
+
+impl Tree {
+    pub(super) fn list_snapshots(&self, directory: InodeId) -> Result<Reply, Error> {
+        self.directory(directory)?;
+        let snapshots =
+            self.container_of(directory).into_iter().flat_map(|it| self.snapshots.in_container(it));
+        let describe = |(_, snapshot): (u64, &Snapshot)| {
+            let &Snapshot { ref name, root, created, inodes, .. } = snapshot;
+            SnapshotInfo { name: name.clone(), root, created, inodes }
+        };
+        Ok(Reply::Snapshots(snapshots.map(describe).collect()))
+    }
+
+    /// Only a live directory's owner, or root, may create and delete its snapshots.
+    fn check_may_snapshot(&self, by: &Requester, directory: InodeId) -> Result<(), Error> {
+        let record = self.directory(directory)?;
+        self.check_mutable(directory)?;
+        if record.links == 0 {
+            Err(Error::NotFound)
+        } else if record.uid != by.uid && !by.has_cap_fowner {
+            Err(Error::MayNotSnapshot)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_may_add_snapshot(&self, directory: InodeId, name: &[u8]) -> Result<(), Error> {
+        let is_bad = |byte: &u8| *byte == b'/' || byte.is_ascii_control();
+        if name.len() > MAX_NAME_BYTES || matches!(name, b"" | b"." | b"..") || name.iter().any(is_bad) {
+            return Err(Error::BadSnapshotName);
+        }
+        let count = match self.container_of(directory) {
+            Some(container) if self.find(container, name).is_some() => return Err(Error::SnapshotExists),
+            Some(container) => self.snapshots.in_container(container).count(),
+            None if self.find(directory, SNAPSHOTS_DIRECTORY).is_some() => {
+                return Err(Error::SnapshotsNameTaken);
+            }
+            None => 0,
+        };
+        let is_full =
+            count >= MAX_SNAPSHOTS_PER_DIRECTORY || self.snapshots.table.len() >= MAX_SNAPSHOTS_PER_VOLUME;
+        if is_full { Err(Error::TooManySnapshots) } else { Ok(()) }
+    }
+
+    fn check_mutable(&self, inode: InodeId) -> Result<(), Error> {
+        let is_immutable = self.snapshots.is_container(inode) || self.view(inode).is_some();
+        if is_immutable { Err(Error::Immutable) } else { Ok(()) }
+    }
+
+    /// Refuses an operation that would change a view or a container. Write leases are refused where they are granted.
+    pub(super) fn check_spares_snapshots(&self, operation: &Operation) -> Result<(), Error> {
+        if self.snapshots.table.is_empty() {
+            return Ok(());
+        }
+        for (parent, name) in changed_entries(operation) {
+            self.check_mutable(parent)?;
+            if name == SNAPSHOTS_DIRECTORY && self.container_of(parent).is_some() {
+                let is_taken_out = matches!(operation, Operation::Remove { .. } | Operation::Rename { .. });
+                return Err(if is_taken_out { Error::Immutable } else { Error::Exists });
+            }
+        }
+        match *operation {
+            Operation::Link { inode, .. }
+            | Operation::SetAttributes { inode, .. }
+            | Operation::SetXattr { inode, .. }
+            | Operation::RemoveXattr { inode, .. }
+            | Operation::Append { inode, .. }
+            | Operation::OrderAppend { inode, .. }
+            | Operation::OrderDirectAppend { inode, .. } => self.check_mutable(inode),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The entries that an ordinary operation adds, replaces or removes, each as a directory and a name.
+fn changed_entries(operation: &Operation) -> impl Iterator<Item = (InodeId, &[u8])> {
+    let entries = match operation {
+        Operation::Create { parent, name, .. }
+        | Operation::Link { parent, name, .. }
+        | Operation::Remove { parent, name, .. }
+        | Operation::Graft { parent, name, .. } => [Some((parent, name)), None],
+        Operation::Rename { parent, name, new_parent, new_name, .. } => {
+            [Some((parent, name)), Some((new_parent, new_name))]
+        }
+        _ => [None, None],
+    };
+    entries.into_iter().flatten().map(|(parent, name)| (*parent, name.as_slice()))
+}
+
+impl Volume {
+    pub(super) fn create_snapshot(
+        &mut self,
+        waiter: &Waiter,
+        directory: InodeId,
+        name: &[u8],
+        by: &Requester,
+    ) -> Attempt {
+        if !self.tree.format_level.allows(Feature::Snapshots) {
+            return Err(Error::NotFinalised.into());
+        }
+        self.tree.check_may_snapshot(by, directory)?;
+        self.tree.check_may_add_snapshot(directory, name)?;
+        self.check_may_add_records()?;
+        self.find_members(waiter, directory)?;
+        let container = self.tree.container_of(directory);
+        let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
+        self.quiesce_members().and(recalled)?;
+
+        let members = self.take_members();
+        if !Era::has_spare_numbers(self.tree.next_number, members.count()) {
+            return Err(Error::VolumeFull.into());
+        }
+        let container = container.unwrap_or_else(|| self.create_container(directory));
+        let root = self.store_snapshot(directory, container, name, members);
+        self.set_entry((container, name), Some((root, Kind::Directory)));
+        Ok(())
+    }
+
+    /// Preserves what `change` is about to replace, if a snapshot still sees the live value.
+    pub(super) fn preserve_before(&mut self, change: &Change) {
+        match *change {
+            // The restore of a backup accepts proposals without preserving anything, so that is done here.
+            Change::Inode { inode, .. }
+            | Change::Layout { inode, .. }
+            | Change::Xattr { inode, .. }
+            | Change::Proposal { inode, .. } => self.preserve(inode),
+            Change::Entry { directory, cookie, .. } => self.preserve_entry(directory, cookie),
+            _ => {}
+        }
+    }
+
+    /// Gives the snapshots that see the live inode a version of their own.
+    pub(super) fn preserve(&mut self, inode: InodeId) {
+        let preserved = self.tree.snapshots.versions_of(inode).next_back().map_or(0, |(last, _)| last);
+        let Some(last) = self.tree.snapshots.newest_holding(inode, preserved + 1..) else { return };
+        let Some(live) = self.tree.inodes.get(&inode) else { return };
+        let version = Version {
+            record: live.record.clone(),
+            layout: live.layout.clone(),
+            xattrs: self.tree.xattrs_of(inode).map(|(name, value)| (name.clone(), value.clone())).collect(),
+            origins: self.tree.origins(inode),
+        };
+        self.change(Change::Version { inode, last, version: Some(Box::new(version)) });
+    }
+
+    fn preserve_entry(&mut self, directory: InodeId, cookie: u64) {
+        let Some(last) = self.tree.snapshots.newest_holding(directory, cookie..) else { return };
+        if self.tree.snapshots.entry_in(last, directory, cookie).is_none()
+            && let Some(link) = self.tree.entries.get(&(directory, cookie)).cloned()
+        {
+            self.change(Change::PreservedEntry { directory, cookie, last, link: Some(link) });
+        }
+    }
+
+    fn create_container(&mut self, directory: InodeId) -> InodeId {
+        let (number, cookie, now) = (self.next_number(), self.next_number(), self.now.wall);
+        let record = Record {
+            permissions: CONTAINER_PERMISSIONS,
+            links: 2,
+            accessed: now,
+            has_xattrs: false,
+            detail: position((directory, SNAPSHOTS_DIRECTORY)),
+            ..self.tree.inodes[&directory].record
+        };
+        let inode = self.settings.volume.inode(number);
+        self.change(Change::Inode { inode, record: Some(record) });
+        let link = Link { name: SNAPSHOTS_DIRECTORY.into(), inode, kind: Kind::Directory };
+        self.change(Change::Entry { directory, cookie, link: Some(link) });
+        inode
+    }
+
+    /// Returns the snapshot's root.
+    fn store_snapshot(
+        &mut self,
+        directory: InodeId,
+        container: InodeId,
+        name: &[u8],
+        members: MemberSet,
+    ) -> InodeId {
+        let (id, inodes) = (self.next_number(), members.count());
+        let first_view = self.settings.volume.inode(self.tree.next_number);
+        self.tree.next_number += inodes;
+        for (page, members) in members.into_pages(first_view) {
+            self.change(Change::Members { id, page, members: Some(members) });
+        }
+        let root = self.tree.snapshots.view_of(id, directory).expect("the directory is a member");
+        let snapshot = Snapshot {
+            directory,
+            container,
+            name: name.to_vec(),
+            root,
+            first_view,
+            inodes,
+            created: self.now.wall,
+            frozen_below: self.next_epoch().0,
+            is_deleted: false,
+        };
+        self.change(Change::Snapshot { id, snapshot: Some(snapshot) });
+        root
+    }
+}
