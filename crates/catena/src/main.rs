@@ -17,6 +17,7 @@ mod mount_helper;
 mod quota;
 mod remount;
 mod settings;
+mod snapshot;
 mod status;
 mod supervisor;
 mod terminal;
@@ -57,6 +58,9 @@ enum Command {
     Mount(catena_mount::Config),
     /// Move a running mount to this release, or to new settings, without disturbing the programs that use it
     Remount(remount::Options),
+    /// Take, list, delete and restore read-only snapshots of a directory on a mount
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
     /// Watch a cluster live: throughput, stragglers, hot files and repairs
@@ -203,6 +207,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, supervisor::ready),
         Command::Remount(options) => remount::run(options),
+        Command::Snapshot(command) => snapshot::run(&command),
         Command::Status(options) => status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),

@@ -23,6 +23,7 @@ mod memory;
 mod metrics;
 mod root;
 mod serving;
+pub mod snapshots;
 mod spin;
 mod supervisor;
 mod workers;

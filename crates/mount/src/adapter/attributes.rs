@@ -129,16 +129,19 @@ impl Adapter {
         fit(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect(), capacity)
     }
 
-    pub(super) fn setxattr(&self, inode: InodeId, arguments: &mut Arguments) -> Result<Vec<u8>> {
+    pub(super) fn setxattr(&self, header: InHeader, arguments: &mut Arguments) -> Result<Vec<u8>> {
         let request: SetxattrIn = arguments.take()?;
-        let (name, value) = (supported(arguments.name()?)?, arguments.bytes(request.size as usize)?);
+        let (name, value) = (arguments.name()?, arguments.bytes(request.size as usize)?);
+        if name == crate::snapshots::PERMIT_XATTR {
+            return self.permits.grant(header, value).map(encode);
+        }
         let mode = match request.flags {
             0 => XattrMode::Any,
             libc::XATTR_CREATE => XattrMode::Create,
             libc::XATTR_REPLACE => XattrMode::Replace,
             _ => return Err(Errno::INVAL),
         };
-        self.client.setxattr(inode, name, value, mode).errno().map(encode)
+        self.client.setxattr(InodeId(header.node), supported(name)?, value, mode).errno().map(encode)
     }
 
     pub(super) fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {

@@ -11,6 +11,7 @@ mod names;
 mod privileges;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
+mod snapshots;
 mod truncate;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use zerocopy::{Immutable, IntoBytes};
 
 use self::privileges::Unprivileged;
 use self::recovery::Leftovers;
+use self::snapshots::Permits;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, ReadAheadSetting, Request};
@@ -50,6 +52,7 @@ pub struct Adapter {
     windows: ReadAheadWindows,
     approvals: Approvals,
     retries: Retries,
+    permits: Permits,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
     records: Records,
@@ -96,6 +99,7 @@ impl Adapter {
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
             retries: Retries::restore(&records)?,
+            permits: Permits::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
@@ -214,7 +218,7 @@ impl Adapter {
             opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
-            opcode::SETXATTR => self.setxattr(inode, arguments),
+            opcode::SETXATTR => self.setxattr(header, arguments),
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
             opcode::CREATE => self
@@ -232,7 +236,7 @@ impl Adapter {
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
             opcode::SETLK => self.lock(arguments.take()?).map(encode),
             opcode::SETLKW => self.await_lock(arguments.take()?).map(encode),
-            opcode::IOCTL => Err(Errno::NOTTY),
+            opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),
         }

@@ -153,6 +153,8 @@ structures! {
         source: u64, source_offset: u64, target_node: u64, target: u64, target_offset: u64, length: u64,
         _flags: u64,
     }
+    IoctlIn = 32 { _handle: u64, _flags: u32, command: u32, _address: u64, in_size: u32, _out_size: u32 }
+    IoctlOut = 16 { _result: i32, _unused: [u32; 3] }
 
     FileLock = 24 { start: u64, end: u64, kind: i32, pid: u32 }
     LockIn = 48 { handle: u64, owner: u64, lock: FileLock, flags: u32, _pad: u32 }

@@ -20,6 +20,8 @@ use super::{Device, Request};
 pub const SLOT_COUNT: usize = 4096;
 /// Enough for the whole of every request that may be repeated. The longest has one name of 255 bytes.
 const SLOT_BYTES: usize = 512;
+// The only `IOCTL` that changes anything must never be repeated, and is not, because no slot holds all of it.
+const _: () = assert!(crate::snapshots::BUFFER_BYTES > SLOT_BYTES);
 
 /// Holds the start of the last request that was received into it.
 pub struct Slot {

@@ -59,6 +59,17 @@ pub struct Timestamp {
     pub nanoseconds: u32,
 }
 
+/// In UTC and to the second, as in `2027-01-31T23:59:00Z`.
+impl std::fmt::Display for Timestamp {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Ok(time) = time::OffsetDateTime::from_unix_timestamp(self.seconds) else {
+            return write!(formatter, "@{}", self.seconds);
+        };
+        let (hour, minute, second) = time.to_hms();
+        write!(formatter, "{}T{hour:02}:{minute:02}:{second:02}Z", time.date())
+    }
+}
+
 impl Timestamp {
     /// Reads this machine's clock.
     pub fn now() -> Self {

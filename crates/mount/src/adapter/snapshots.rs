@@ -1,0 +1,88 @@
+//! Serves the [requests about snapshots](crate::snapshots), as the calling user.
+
+use std::collections::VecDeque;
+
+use catena_client::{InodeId, Requester};
+use parking_lot::Mutex;
+use rustix::io::{Errno, Result};
+use zerocopy::IntoBytes;
+
+use super::Adapter;
+use crate::fuse::Arguments;
+use crate::fuse::abi::{InHeader, IoctlIn, IoctlOut};
+use crate::snapshots::{self, Change, Reply, Request};
+
+const MAX_PERMITS: usize = 4096;
+/// So many fit in one reply even with the longest names, of which each byte may be encoded in two.
+const SNAPSHOTS_PER_REPLY: usize = 20;
+
+/// The permits that have been asked for and not used yet, oldest first.
+#[derive(Default)]
+pub struct Permits(Mutex<VecDeque<Permit>>);
+
+/// Shows that a user has reached a directory through a mount that is not read-only.
+struct Permit {
+    uid: u32,
+    number: u64,
+    directory: InodeId,
+}
+
+impl Permits {
+    /// `value` is what the caller has set the permit's extended attribute to.
+    pub fn grant(&self, header: InHeader, value: &[u8]) -> Result<()> {
+        let number = u64::from_le_bytes(value.try_into().map_err(|_| Errno::INVAL)?);
+        let mut permits = self.0.lock();
+        if permits.len() == MAX_PERMITS {
+            permits.pop_front();
+        }
+        permits.push_back(Permit { uid: header.uid, number, directory: InodeId(header.node) });
+        Ok(())
+    }
+
+    /// Uses a permit up, and returns its directory.
+    fn take(&self, uid: u32, number: u64) -> Option<InodeId> {
+        let mut permits = self.0.lock();
+        let position = permits.iter().rposition(|permit| (permit.uid, permit.number) == (uid, number))?;
+        permits.remove(position).map(|permit| permit.directory)
+    }
+}
+
+impl Adapter {
+    pub(super) fn ioctl(&self, header: InHeader, arguments: &mut Arguments) -> Result<Vec<u8>> {
+        let IoctlIn { command, in_size, .. } = arguments.take()?;
+        if command != snapshots::IOCTL {
+            return Err(Errno::NOTTY);
+        }
+        let request = snapshots::unpack(arguments.bytes(in_size as usize)?).ok_or(Errno::OPNOTSUPP)?;
+        let reply = self
+            .serve_snapshot_request(header, request)
+            .unwrap_or_else(|error| Reply::Failed { errno: error.errno(), reason: error.to_string() });
+        Ok([IoctlOut::default().as_bytes(), &snapshots::pack(&reply).ok_or(Errno::OVERFLOW)?].concat())
+    }
+
+    fn serve_snapshot_request(&self, header: InHeader, request: Request) -> catena_client::Result<Reply> {
+        match request {
+            Request::List { after } => {
+                let all = self.client.list_snapshots(InodeId(header.node))?.into_iter();
+                Ok(Reply::Snapshots(all.filter(|it| it.root > after).take(SNAPSHOTS_PER_REPLY).collect()))
+            }
+            Request::Change { permit, change } => match self.permits.take(header.uid, permit) {
+                Some(directory) => self.change_snapshots(header, directory, change).map(|()| Reply::Done),
+                None => Ok(Reply::UnknownPermit),
+            },
+        }
+    }
+
+    fn change_snapshots(
+        &self,
+        header: InHeader,
+        directory: InodeId,
+        change: Change,
+    ) -> catena_client::Result<()> {
+        let by = Requester::user(header.uid);
+        match change {
+            Change::Create { name } => self.client.create_snapshot(by, directory, &name),
+            Change::Delete { name } => self.client.delete_snapshot(by, directory, &name),
+        }
+    }
+}
