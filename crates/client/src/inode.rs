@@ -18,6 +18,7 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
 use crate::handle::errors::FileErrors;
 use crate::handle::locks::HeldLocks;
@@ -97,6 +98,7 @@ pub(crate) struct State {
     pub has_pages: bool,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
+    pub frozen: FrozenChunks,
     pub data: FileData,
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
@@ -182,6 +184,7 @@ impl State {
             lease_generation: 0,
             has_pages: false,
             layout: Layout::default(),
+            frozen: FrozenChunks::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
             absent: HashSet::new(),
@@ -207,6 +210,11 @@ impl State {
 
     pub fn is_directory(&self) -> bool {
         self.attributes.kind == Kind::Directory
+    }
+
+    /// The file's chunk at `index`, or `None` for a hole.
+    pub fn locate(&self, index: u64) -> Option<StoredChunk> {
+        Some(self.frozen.locate(self.id, index, self.layout.place(index)?))
     }
 
     pub fn is_shared(&self) -> bool {
@@ -338,6 +346,7 @@ impl State {
             self.shared.pages_dropped = self.shared.last_used;
         }
         self.mode = mode;
+        self.frozen = FrozenChunks::of(info);
         self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {

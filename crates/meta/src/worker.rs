@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catena_chunk_client::{ChunkClient, Deadline, Error};
+use catena_chunk_client::{ChunkClient, Deadline, Error, Outcome, Piece};
 use catena_types::{
-    Buffer, CHUNK_BYTES, ChainId, Layout, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
+    Buffer, CHUNK_BYTES, ChainId, ChunkId, Layout, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
 };
 
 use crate::volume::{Job, JobError, Work};
@@ -31,6 +31,7 @@ pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<
             worker.write(pieces(*offset, records, holes), bound, planned)
         }
         Work::Repair { fence, trim } => worker.repair(fence, *trim),
+        &Work::Copy { chain, chunk, length } => worker.copy(chain, chunk, length),
     };
     if result == Err(JobError::Stalled) {
         std::thread::sleep(PAUSE_AFTER_STALL);
@@ -142,7 +143,33 @@ impl Worker<'_> {
         }
     }
 
+    fn copy(&self, chain: ChainId, frozen: ChunkId, length: u32) -> Result<Layout, JobError> {
+        let (index, mut bytes) = (frozen.index, Buffer::new(length as usize));
+        let outcome = self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], self.deadline());
+        let stored_bytes = match outcome.as_deref() {
+            Ok(&[Outcome::Filled { bytes, .. }]) => bytes,
+            // A lost chunk must go on reading as lost, and must not keep writers from the rest of the file.
+            Ok(_) | Err(Error::Abandoned(_)) => {
+                return Ok(Layout::from_iter([Run::single(
+                    index,
+                    Place { generation: self.job.epoch.0, chain },
+                )]));
+            }
+            Err(error) => return Err(self.classify(error)),
+        };
+        let (copy, payload) =
+            (self.place(index)?, Payload::checksummed(0, bytes.freeze().slice(..stored_bytes)));
+        let operation = Operation::Patch { patch: Patch::replace(stored_bytes as u32), create: true };
+        self.patch(index, copy.place(index), operation, &payload).map_err(|error| self.classify(&error))?;
+        Ok(Layout::from_iter([copy]))
+    }
+
+    /// Every patch that meta makes passes here, and one to a frozen chunk is refused.
     fn patch(&self, index: u64, place: Place, operation: Operation, payload: &Payload) -> Result<(), Error> {
+        if place.generation < self.job.frozen_below {
+            tracing::error!(inode = %self.job.inode, index, "refusing to patch a chunk of a snapshot");
+            return Err(Error::Refused { chain: place.chain, refusal: Refusal::Invalid });
+        }
         let chunk = place.chunk(self.job.inode, index);
         let (began, may_move) = (Instant::now(), matches!(operation, Operation::Patch { create: true, .. }));
         let gives_up = || {

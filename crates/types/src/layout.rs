@@ -161,6 +161,22 @@ impl Layout {
         self.runs.splice(start..end, [run]);
     }
 
+    /// The chunks that `other` does not name. A generation has only one published chunk at each index, so chains are not
+    /// compared.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = Self::default();
+        for run in &self.runs {
+            let mut start = run.indexes.start;
+            let overlapping = &other.runs[other.overlapping(&run.indexes)];
+            for same in overlapping.iter().filter(|same| same.generation == run.generation) {
+                rest.runs.extend(run.within(&(start..same.indexes.start)));
+                start = same.indexes.end;
+            }
+            rest.runs.extend(run.within(&(start..u64::MAX)));
+        }
+        rest
+    }
+
     /// Binds everything that `newer` binds.
     pub fn overlay(&mut self, newer: &Self) {
         newer.runs.iter().for_each(|run| self.bind(run.clone()));
@@ -316,6 +332,8 @@ mod tests {
                 prop_assert!((0..60).all(|index| layout.place(index) == rows.get(&index).copied()));
                 prop_assert!(layout.slice(9..21).places().eq(rows.range(9..21).map(|(index, place)| (*index, *place))));
                 prop_assert!(rows.values().all(|place| layout.chains().contains(&place.chain)));
+                let is_kept = |(index, place): &(u64, Place)| !(9..21).contains(index) || place.generation != 1;
+                prop_assert!(layout.without(&[self::run(9..21, 1, 1)].into_iter().collect()).places().eq(layout.places().filter(is_kept)));
                 let bytes = postcard::to_stdvec(&layout).unwrap();
                 prop_assert_eq!(&postcard::from_bytes::<Layout>(&bytes).unwrap(), &layout);
             }

@@ -121,10 +121,17 @@ bugs! {
     ReadIgnoresRangeLeases,
     /// Meta leases a hole that one of its own jobs is filling.
     LeasedWhileCreated,
+    /// The collector frees a chunk that a snapshot needs.
+    SnapshotChunkFreed,
+    /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
+    FrozenChunkPatched,
 }
 
 impl Bug {
-    /// Those that meta's own simulation must catch. `catena-sim` must catch the rest.
+    /// Those that the checks of snapshots on a real cluster must catch.
+    pub const FOR_CHAOS: &[Self] = &[Self::SnapshotChunkFreed, Self::FrozenChunkPatched];
+
+    /// Those that meta's own simulation must catch. `catena-sim` must catch those in neither list.
     pub const FOR_META_SIMULATION: &[Self] = &[
         Self::CancelledAppendsUnfenced,
         Self::UnwrittenAppendPublished,

@@ -334,7 +334,7 @@ impl Rig<'_> {
     }
 
     fn finish(&mut self, how: u8) {
-        let Some(Job { inode, epoch, work }) = self.jobs.pop() else { return };
+        let Some(Job { inode, epoch, work, .. }) = self.jobs.pop() else { return };
         let created = match work {
             Work::Write { offset, records, holes, bound, .. } => {
                 let end = offset + records.iter().map(|record| record.len() as u64).sum::<u64>();
@@ -344,6 +344,9 @@ impl Rig<'_> {
                     .collect()
             }
             Work::Repair { .. } => Layout::default(),
+            Work::Copy { chain, chunk, .. } => {
+                Layout::from_iter([Run::single(chunk.index, Place { generation: epoch.0, chain })])
+            }
         };
         let failure =
             [JobError::Stalled, JobError::NoSpace, JobError::Damaged].get(usize::from(how % 8)).copied();

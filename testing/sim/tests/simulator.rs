@@ -43,7 +43,10 @@ mod planted {
 
     #[test]
     fn some_seed_catches_each_bug() {
-        for &bug in Bug::ALL.iter().filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug)) {
+        for &bug in Bug::ALL
+            .iter()
+            .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
+        {
             let caught = with(bug, || (0..10_000).find_map(|seed| Some((seed, run(seed, false).err()?))));
             let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
             println!("{bug:?}: seed {seed}: {violation:.120}");

@@ -4,12 +4,14 @@
 //! transfer.
 
 mod relay;
+mod stored;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Deadline, Outcome};
-use catena_types::{ChunkId, Epoch, InodeId, Operation, Patch, Payload, Place};
+use catena_types::{Epoch, Operation, Patch, Payload, Refusal};
+pub(crate) use stored::{FrozenChunks, StoredChunk};
 use tokio::sync::Semaphore;
 
 use crate::piece::{CHUNK, Piece};
@@ -57,22 +59,17 @@ impl ChunkIo {
 
     /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
     /// past the end of a chunk, are zeros.
-    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], into: &mut [u8]) -> Result<()> {
-        self.fetch_stored(id, map, into).map(drop)
+    pub fn fetch(&self, map: &[(Piece, Option<StoredChunk>)], into: &mut [u8]) -> Result<()> {
+        self.fetch_stored(map, into).map(drop)
     }
 
     /// As [`Self::fetch`]. Returns how far into the buffer the last byte that came from a chunk lies.
-    pub fn fetch_stored(
-        &self,
-        id: InodeId,
-        map: &[(Piece, Option<Place>)],
-        mut into: &mut [u8],
-    ) -> Result<usize> {
-        let parts = map.iter().map(|&(piece, place)| {
+    pub fn fetch_stored(&self, map: &[(Piece, Option<StoredChunk>)], mut into: &mut [u8]) -> Result<usize> {
+        let parts = map.iter().map(|&(piece, chunk)| {
             let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
-            (piece, place, part)
+            (piece, chunk, part)
         });
-        let stored_end = self.fetch_scattered(id, parts, &|| false)?;
+        let stored_end = self.fetch_scattered(parts, &|| false)?;
         Ok(map.first().map_or(0, |(first, _)| stored_end.saturating_sub(first.start()) as usize))
     }
 
@@ -80,19 +77,15 @@ impl ChunkIo {
     /// from a chunk.
     pub fn fetch_scattered<'a>(
         &self,
-        id: InodeId,
-        parts: impl Iterator<Item = (Piece, Option<Place>, &'a mut [u8])>,
+        parts: impl Iterator<Item = (Piece, Option<StoredChunk>, &'a mut [u8])>,
         cancelled: &dyn Fn() -> bool,
     ) -> Result<u64> {
         let (mut requests, mut stored_end) = (Vec::new(), 0);
-        for (piece, place, part) in parts {
-            match place {
-                Some(place) => requests.push(catena_chunk_client::Piece::new(
-                    place.chain,
-                    place.chunk(id, piece.index),
-                    piece.offset,
-                    part,
-                )),
+        for (piece, chunk, part) in parts {
+            match chunk {
+                Some(chunk) => {
+                    requests.push(catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, part))
+                }
                 None => part.fill(0),
             }
         }
@@ -109,9 +102,8 @@ impl ChunkIo {
 
     /// As [`Self::fetch`], but this host's concurrent readers of the piece share one fetch. For shared files only: the
     /// caches are enough for a file that nobody is writing.
-    pub fn fetch_coalesced(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
-        let mut request =
-            catena_chunk_client::Piece::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
+    pub fn fetch_coalesced(&self, piece: Piece, chunk: StoredChunk, into: &mut [u8]) -> Result<()> {
+        let mut request = catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, into);
         let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
         complete(&mut request, outcome).map(drop)
     }
@@ -119,16 +111,34 @@ impl ChunkIo {
     /// Changes a chunk that must exist already.
     pub fn patch(
         &self,
-        place: Place,
-        chunk: ChunkId,
+        chunk: StoredChunk,
         epoch: Epoch,
         patch: Patch,
         payload: &Payload,
         deadline: Deadline<'_>,
     ) -> Result<(), catena_chunk_client::Error> {
-        self.chunks
-            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, deadline)
-            .map(drop)
+        self.write(chunk, epoch, (patch, false), payload, deadline)
+    }
+
+    /// Changes a chunk, which it may `create`. Every patch to a chunk of a layout passes here, and a frozen chunk is
+    /// refused.
+    pub fn write(
+        &self,
+        chunk: StoredChunk,
+        epoch: Epoch,
+        (patch, create): (Patch, bool),
+        payload: &Payload,
+        deadline: Deadline<'_>,
+    ) -> Result<(), catena_chunk_client::Error> {
+        if chunk.is_frozen() {
+            tracing::error!(chunk = %chunk.id, "refusing to patch a chunk of a snapshot");
+            return Err(catena_chunk_client::Error::Refused {
+                chain: chunk.chain,
+                refusal: Refusal::Invalid,
+            });
+        }
+        let operation = Operation::Patch { patch, create };
+        self.chunks.write(chunk.chain, chunk.id, epoch, operation, payload, deadline).map(drop)
     }
 }
 

@@ -5,13 +5,12 @@
 use std::time::Duration;
 
 use catena_chunk_client::Relay;
-use catena_types::{InodeId, Place};
 use catena_wire::meta::{self, RelayedWrite, Reply, Request, VolumeId};
 use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
 use rustix::io::Errno;
 
-use super::ChunkIo;
+use super::{ChunkIo, StoredChunk};
 use crate::piece::Piece;
 use crate::{Error, Result, interrupt};
 
@@ -37,29 +36,29 @@ impl Relay for ChunkIo {
 }
 
 impl ChunkIo {
-    /// As [`Self::fetch`], for a read that this host must finish before it can give up the file.
+    /// As [`Self::fetch`], for a read that this host must finish before it can give up the file. Returns how many of
+    /// the bytes came from the chunk.
     pub fn fetch_as_writer(
         &self,
-        id: InodeId,
         piece: Piece,
-        place: Option<Place>,
+        chunk: Option<StoredChunk>,
         into: &mut [u8],
-    ) -> Result<()> {
-        let is_out_of_reach = || place.is_some_and(|place| self.chunks.is_out_of_reach(place.chain));
+    ) -> Result<usize> {
+        let is_out_of_reach = || chunk.is_some_and(|chunk| self.chunks.is_out_of_reach(chunk.chain));
         loop {
-            let part = (piece, place, &mut *into);
-            let place = match (self.fetch_scattered(id, [part].into_iter(), &is_out_of_reach), place) {
-                (Err(error), Some(place)) if error.is_errno(Errno::INTR) => place,
-                (outcome, _) => return outcome.map(drop),
+            let part = (piece, chunk, &mut *into);
+            let chunk = match (self.fetch_scattered([part].into_iter(), &is_out_of_reach), chunk) {
+                (Err(error), Some(chunk)) if error.is_errno(Errno::INTR) => chunk,
+                (outcome, _) => return outcome.map(|end| end.saturating_sub(piece.start()) as usize),
             };
             interrupt::check()?;
-            let (chunk, range) = (place.chunk(id, piece.index), piece.in_chunk());
-            let request = Request::RelayRead { chain: place.chain, chunk, range };
-            match self.ask_relay(VolumeId::of(id), &request, true, &|| interrupt::check().is_ok()) {
+            let request = Request::RelayRead { chain: chunk.chain, chunk: chunk.id, range: piece.in_chunk() };
+            match self.ask_relay(VolumeId::of(chunk.id.inode), &request, true, &|| interrupt::check().is_ok())
+            {
                 Some(Ok(Reply::RelayedBytes(bytes))) if bytes.len() <= into.len() => {
                     into[..bytes.len()].copy_from_slice(&bytes);
                     into[bytes.len()..].fill(0);
-                    return Ok(());
+                    return Ok(bytes.len());
                 }
                 Some(Ok(_)) => return Err(Error::unexpected_reply()),
                 Some(Err(error)) => return Err(error.into()),

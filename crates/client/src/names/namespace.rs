@@ -86,6 +86,23 @@ impl Client {
         self.core.create(parent, name, inode).map(|(_, attributes)| attributes)
     }
 
+    /// Creates a file with the contents, times and extended attributes of `view`, a file in a snapshot of the same
+    /// volume. No data is copied.
+    pub fn restore_file(
+        &self,
+        view: InodeId,
+        parent: InodeId,
+        name: &[u8],
+        creator: Creator,
+    ) -> Result<Attributes> {
+        check_same_volume(view, parent)?;
+        let session = self.core.session(VolumeId::of(parent))?;
+        let releases = Vec::from_iter(self.core.release_directory_early(parent));
+        let inode = creator.new_inode(Kind::File);
+        let operation = Operation::RestoreFile { view, parent, name: name.to_vec(), inode };
+        Ok(self.core.call_for_entry(&session, releases, operation, parent, name)?.1)
+    }
+
     pub fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {
         let inode = self.core.inode(inode)?;
         let mut state = inode.state.lock();

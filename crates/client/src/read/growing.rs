@@ -38,8 +38,8 @@ impl Core {
                 .map(|length| length as usize));
         }
 
-        let whole = map(&state.layout, offset..end);
-        let stored = Guard::unlocked(state, || self.io.fetch_stored(inode.id, &whole, into))?;
+        let whole = map(state, offset..end);
+        let stored = Guard::unlocked(state, || self.io.fetch_stored(&whole, into))?;
         // A chunk ends where some write ended, but that write may not have been published yet.
         let reached = size.max(offset + stored as u64);
         let latest = self.size_for_read(inode, state, &wanted)?;
@@ -48,8 +48,8 @@ impl Core {
         }
         // The write that ended the chunk may also have left a gap, which another write filled before the size covered
         // either. So read the new part again and compare.
-        let (fresh, mut again) = (map(&state.layout, size..reached), vec![0; (reached - size) as usize]);
-        Guard::unlocked(state, || self.io.fetch(inode.id, &fresh, &mut again))?;
+        let (fresh, mut again) = (map(state, size..reached), vec![0; (reached - size) as usize]);
+        Guard::unlocked(state, || self.io.fetch(&fresh, &mut again))?;
         let length = (reached - offset) as usize;
         Ok(into[..length].ends_with(&again).then_some(length))
     }

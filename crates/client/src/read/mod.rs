@@ -12,18 +12,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_types::{Buffer, Layout, Moment, Place};
+use catena_types::{Buffer, Moment};
 use catena_wire::meta::{LeaseMode, Operation, Want};
 
+use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::data_cache::{CachedRead, ReadKind};
 use crate::handle::table::OpenFile;
-use crate::inode::{Guard, Inode};
+use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
 use crate::{Client, Error, Handle, Result};
 
-/// Each piece of a range, and its place unless it is a hole.
-type Map = Vec<(Piece, Option<Place>)>;
+/// Each piece of a range, and its chunk unless it is a hole.
+type Map = Vec<(Piece, Option<StoredChunk>)>;
 
 impl Client {
     /// Returns the number of bytes read, which is short only at the end of the file.
@@ -31,7 +32,7 @@ impl Client {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(into.len() as u64);
         let wanted = CachedRead { handle, range, read_kind: ReadKind::Buffered, is_copied: true };
-        let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
+        let attempt = |state: &mut Guard<'_>| match core.try_cache(state, &wanted)? {
             Cached::Parts(parts) => Ok(Some(Guard::unlocked(state, || concatenate(&parts, into)))),
             Cached::Nothing => core.read_to_end(&file, state, offset, into),
             Cached::LeaseEnded => Ok(None),
@@ -50,7 +51,7 @@ impl Client {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(length as u64);
         let wanted = CachedRead { handle, range, read_kind, is_copied: false };
-        let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
+        let attempt = |state: &mut Guard<'_>| match core.try_cache(state, &wanted)? {
             Cached::Parts(parts) => Ok(Some(parts)),
             Cached::Nothing => {
                 let mut buffer = Buffer::skewed(length);
@@ -106,12 +107,7 @@ impl Core {
         }
     }
 
-    fn try_cache(
-        self: &Arc<Self>,
-        file: &OpenFile,
-        state: &mut Guard<'_>,
-        wanted: &CachedRead,
-    ) -> Result<Cached> {
+    fn try_cache(self: &Arc<Self>, state: &mut Guard<'_>, wanted: &CachedRead) -> Result<Cached> {
         if state.mode != LeaseMode::Cached {
             return Ok(Cached::Nothing);
         }
@@ -120,7 +116,7 @@ impl Core {
         if range.is_empty() {
             return Ok(Cached::Parts(Vec::new()));
         }
-        Ok(match self.data.read_cached(&self.io, file.inode.id, state, &CachedRead { range, ..*wanted })? {
+        Ok(match self.data.read_cached(&self.io, state, &CachedRead { range, ..*wanted })? {
             _ if state.lease_generation != lease_generation => Cached::LeaseEnded,
             Some(parts) => Cached::Parts(parts),
             None => Cached::Nothing,
@@ -211,13 +207,13 @@ impl Core {
         if state.owner.is_some() {
             return self.read_owned(inode, state, range, into);
         }
-        let map = map(&state.layout, range);
-        if let [(piece, Some(place))] = map[..]
+        let map = map(state, range);
+        if let [(piece, Some(chunk))] = map[..]
             && state.is_shared()
         {
-            return Guard::unlocked(state, || self.io.fetch_coalesced(inode.id, piece, place, into));
+            return Guard::unlocked(state, || self.io.fetch_coalesced(piece, chunk, into));
         }
-        Guard::unlocked(state, || self.io.fetch(inode.id, &map, into))
+        Guard::unlocked(state, || self.io.fetch(&map, into))
     }
 }
 
@@ -229,6 +225,6 @@ fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
     })
 }
 
-pub fn map(layout: &Layout, range: Range<u64>) -> Map {
-    pieces(range).map(|piece| (piece, layout.place(piece.index))).collect()
+pub fn map(state: &State, range: Range<u64>) -> Map {
+    pieces(range).map(|piece| (piece, state.locate(piece.index))).collect()
 }

@@ -186,17 +186,12 @@ impl DirectAppend {
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
         let create = placement.bound.place(piece.index) != Some(place);
         let patch = Patch::overwrite(piece.offset, piece.length);
-        let operation = catena_types::Operation::Patch { patch, create };
-        let (chunk, payload) =
-            (place.chunk(self.inode.id, piece.index), Payload::checksummed(piece.offset, bytes));
+        let chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
+        let payload = Payload::checksummed(piece.offset, bytes);
         let began = Instant::now();
         let gives_up = || create && began.elapsed() >= NEW_CHUNK_TIMEOUT && self.is_down(place.chain);
         self.core.io.interruptibly_unless(&gives_up, |deadline| {
-            self.core
-                .io
-                .chunks
-                .write(place.chain, chunk, placement.epoch, operation, &payload, deadline)
-                .map(drop)
+            self.core.io.write(chunk, placement.epoch, (patch, create), &payload, deadline)
         })
     }
 

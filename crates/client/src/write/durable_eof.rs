@@ -73,18 +73,20 @@ impl Core {
         index: u64,
         credit: &mut Credit,
     ) -> Result<bool> {
-        let (lease_generation, place) = (state.lease_generation, state.layout.place(index));
-        if place.is_some_and(|place| place.generation == epoch.0) {
+        let (lease_generation, chunk) = (state.lease_generation, state.locate(index));
+        if chunk.is_some_and(|chunk| chunk.id.generation == epoch.0) {
             return Ok(false);
         }
         let piece = piece_of(&(0..state.attributes.size), index);
         let mut bytes = Buffer::new(piece.length as usize);
-        Guard::unlocked(state, || self.io.fetch_as_writer(inode.id, piece, place, &mut bytes))?;
+        Guard::unlocked(state, || self.io.fetch_as_writer(piece, chunk, &mut bytes))?;
         if state.lease_generation != lease_generation {
             return Ok(false);
         }
         // The copy replaces a chunk, so the file's allocated size must not grow.
         let allocated_bytes = state.attributes.allocated_bytes;
+        let copied_bytes = state.bytes_to_copy(index);
+        state.owner.iter_mut().for_each(|owner| owner.copied_bytes += copied_bytes);
         state.layout.unbind(index..index + 1);
         state.owner.iter_mut().for_each(|owner| owner.durable_eofs.clear());
         self.buffer(inode, state, piece, &bytes, credit);

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{CHUNK_BYTES, Patch, Payload, Place};
+use catena_types::{CHUNK_BYTES, Patch, Payload};
 use catena_wire::meta::{self, Want};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
 use super::range_of;
+use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
@@ -71,23 +72,32 @@ impl Core {
         let (layout, Some(epoch)) = (state.layout.slice(indexes(&range)), state.mode.epoch()) else {
             return Ok(());
         };
+        let locate = |(index, place)| state.frozen.locate(inode.id, index, place);
+        let chunks = Vec::from_iter(layout.places().map(locate));
+        if chunks.iter().any(|chunk| chunk.is_frozen()) {
+            // Unlike a patch, a copy is lost unless it is committed.
+            state.mark_unsynced()?;
+        }
         state.record_written(0..0);
-        let zero_range = |(index, place): (u64, Place)| {
-            let piece = piece_of(&range, index);
+        let zero_chunk = |state: &mut Guard<'_>, chunk: StoredChunk| {
+            let piece = piece_of(&range, chunk.id.index);
             let (patch, payload) = zeros(
                 piece,
                 piece.in_chunk().end == CHUNK_BYTES || piece.start() + u64::from(piece.length) == size,
             );
-            self.io.interruptibly(|deadline| {
-                self.io.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, deadline)
+            if chunk.is_frozen() {
+                return self.punch_frozen(inode, state, epoch, chunk, patch);
+            }
+            Guard::unlocked(state, || {
+                self.io.interruptibly(|deadline| self.io.patch(chunk, epoch, patch, &payload, deadline))
             })
         };
         // A patch that fails may still land, so the file must be fenced before another host gets it. Fencing drops
         // every unsynced write, whoever made it, so we check for a signal only between patches.
-        layout.places().try_for_each(|chunk| {
+        chunks.into_iter().try_for_each(|chunk| {
             interrupt::check()?;
             record_punch(state);
-            let outcome = Guard::unlocked(state, || interrupt::shielded(|| zero_range(chunk)));
+            let outcome = interrupt::shielded(|| zero_chunk(state, chunk));
             record_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })

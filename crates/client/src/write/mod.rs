@@ -6,6 +6,7 @@
 
 mod appends;
 mod behind;
+mod copy_on_write;
 mod direct_appends;
 mod dirty;
 mod durable_eof;

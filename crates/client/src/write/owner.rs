@@ -62,6 +62,8 @@ impl Core {
     ) {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
+        let copied_bytes = state.bytes_to_copy(piece.index);
+        state.owner.iter_mut().for_each(|owner| owner.copied_bytes += copied_bytes);
         state.record_written(piece.start()..piece.start() + u64::from(piece.length));
         let buffer = state.owner.as_ref().expect("only an owner buffers").outbox.buffers.get(&piece.index);
         state.record_allocated(u64::from(is_hole && !buffer.is_some_and(ChunkBuffer::has_writes)));
@@ -124,8 +126,15 @@ impl Core {
             }
             interrupt::wait(&inode.changed, state)?;
         };
-        let place = state.layout.place(piece.index);
-        let outcome = Guard::unlocked(state, || self.io.fetch_as_writer(inode.id, piece, place, into));
+        let mut chunk = state.locate(piece.index);
+        let outcome = loop {
+            let outcome = Guard::unlocked(state, || self.io.fetch_as_writer(piece, chunk, into));
+            // A commit may have replaced the chunk with a copy meanwhile, after which meta may delete the chunk.
+            match state.locate(piece.index).filter(|_| state.mode.epoch() == Some(epoch)) {
+                Some(copy) if outcome.is_err() && Some(copy) != chunk => chunk = Some(copy),
+                _ => break outcome.map(drop),
+            }
+        };
         if let Some(buffer) =
             state.owner_at(epoch).and_then(|owner| owner.outbox.buffers.get_mut(&piece.index))
         {
@@ -204,7 +213,7 @@ impl Core {
         };
         let (commit, epoch) = (owner.seal(inode.id, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
-        let (outdated, changes) = (owner.durable_eofs.len(), owner.changes);
+        let (outdated, changes, copied_bytes) = (owner.durable_eofs.len(), owner.changes, owner.copied_bytes);
         state.record_durable_eof();
         inode.changed.notify_all();
         match send_commit(inode, state, commit) {
@@ -212,6 +221,7 @@ impl Core {
                 if let Some(owner) = state.owner_at(epoch) {
                     owner.durable_eofs.drain(..outdated);
                     owner.durable_changes = changes;
+                    owner.copied_bytes -= copied_bytes;
                 }
                 state.save();
             }

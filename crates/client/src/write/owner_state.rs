@@ -16,6 +16,8 @@ pub(crate) struct Owner {
     pub since: Moment,
     /// The allocated size up to which the owner may grow the file without asking meta.
     pub(super) quota_grant: u64,
+    /// Frozen chunks that no commit has replaced yet. Their copies need quota, since snapshots keep the originals.
+    pub(super) copied_bytes: u64,
     pub(super) sends: Arc<Sends>,
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
     /// When writing began, since the last commit.
@@ -44,6 +46,7 @@ impl Owner {
             epoch,
             since: Moment::now(),
             quota_grant,
+            copied_bytes: 0,
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use catena_wire::meta::{self, Operation, Reply};
 
+use super::Owner;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, indexes};
 use crate::{Error, Result};
@@ -21,8 +22,18 @@ impl State {
         };
         let meta::Attributes { size, allocated_bytes, .. } = self.attributes;
         let chunks = allocated_bytes.div_ceil(CHUNK) + indexes(range).filter(is_new).count() as u64;
-        let needed = chunks.saturating_mul(CHUNK).min(size.max(range.end));
-        (needed > owner.quota_grant.max(allocated_bytes)).then_some(needed)
+        let grown = chunks.saturating_mul(CHUNK).min(size.max(range.end));
+        let copied: u64 = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
+        let needed = grown.saturating_add(owner.copied_bytes + copied);
+        (needed > owner.quota_grant && (grown > allocated_bytes || copied > 0)).then_some(needed)
+    }
+
+    /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.
+    pub(super) fn bytes_to_copy(&self, index: u64) -> u64 {
+        let is_buffered = |owner: &Owner| owner.outbox.buffers.get(&index).is_some_and(|it| it.has_writes());
+        let is_copied = self.locate(index).is_some_and(|chunk| chunk.is_frozen())
+            && !self.owner.as_deref().is_some_and(is_buffered);
+        if is_copied { self.attributes.size.saturating_sub(index * CHUNK).min(CHUNK) } else { 0 }
     }
 }
 

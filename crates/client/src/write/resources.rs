@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use catena_types::{Epoch, Moment, Place, Stripe};
+use catena_types::{Epoch, Moment, Stripe};
 use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
@@ -12,6 +12,7 @@ use super::dirty::Frozen;
 use super::hedging::Hedging;
 use super::stalls::Stalls;
 use crate::budget::Budget;
+use crate::chunk_io::StoredChunk;
 use crate::inode::Inode;
 
 /// A longer call is made as several, split at the boundaries of chunks.
@@ -56,8 +57,8 @@ pub(super) struct Send {
     pub inode: Arc<Inode>,
     pub epoch: Epoch,
     pub index: u64,
-    /// Where the chunk is, unless it is a hole.
-    pub place: Option<Place>,
+    /// `None` for a hole.
+    pub chunk: Option<StoredChunk>,
     pub bytes: Arc<Frozen>,
     pub sends: Arc<Sends>,
 }

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Moment, Patch, Payload, Place};
+use catena_types::{Buffer, CHUNK_BYTES, Moment, Patch, Payload};
 use catena_wire::{Bulk, Processor};
 
 use super::behind::WriteBehind;
 use super::dirty::{Dirty, Frozen};
 use super::outbox::may_move;
-use super::placement::NewChunk;
 use super::race::Placed;
 use super::range_leases::RangeLeases;
 use super::resources::{MIN_BUDGET_BYTES, SENDERS, Send};
 use crate::budget::Credit;
+use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::inode::{Inode, State};
 use crate::piece::{Piece, indexes};
@@ -100,7 +100,8 @@ impl Core {
         let WriteBehind { epoch, sends, layout, .. } = state.write_behind().expect("the bytes were buffered");
         self.writes.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
         let (place, sends) = (layout.place(index), sends.clone());
-        self.queue(Send { inode: inode.clone(), epoch, index, place, bytes, sends });
+        let chunk = place.map(|place| state.frozen.locate(inode.id, index, place));
+        self.queue(Send { inode: inode.clone(), epoch, index, chunk, bytes, sends });
         inode.changed.notify_all();
     }
 
@@ -151,7 +152,8 @@ impl Core {
 
     fn queue(self: &Arc<Self>, send: Send) {
         let (core, writers_processor) = (self.clone(), Processor::current());
-        let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES;
+        let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES
+            && !send.chunk.is_some_and(StoredChunk::is_frozen);
         if is_small { &self.writes.small_senders } else { &self.writes.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // Leave the writer's processor free for its next call.
@@ -162,34 +164,44 @@ impl Core {
 
     fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
-        // A send that replaces a whole chunk may move it off an unhealthy chain.
-        let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
-        let Some(place) =
-            send.place.filter(|place| !is_free(place) || self.io.chunks.looks_healthy(place.chain))
-        else {
-            let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
-            let payload = Payload::checksummed(run.start, send.bytes.bytes(run));
-            let placed = NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends }
-                .place(&self.io, &self.writes.hedging);
-            return self.finish(&send, placed.map(Some));
+        // A send that replaces a whole chunk needs nothing of the old one, and may move it off an unhealthy chain.
+        let is_replaced = |chunk: &StoredChunk| {
+            run.len() == CHUNK_BYTES as usize
+                && may_move(chunk.place(), send.epoch)
+                && (chunk.is_frozen() || !self.io.chunks.looks_healthy(chunk.chain))
         };
-        let Some(send) = self.writes.overwrites.lock().begin(place.chain, send, Moment::now()) else {
+        let Some(chunk) = send.chunk.filter(|chunk| !is_replaced(chunk)) else {
+            return self.send_new_chunk(&send, Ok(Payload::checksummed(run.start, send.bytes.bytes(run))));
+        };
+        let Some(send) = self.writes.overwrites.lock().begin(chunk.chain, send, Moment::now()) else {
             return;
         };
-        let outcome = self.overwrite(&send, place);
-        let parked = self.writes.overwrites.lock().end(place.chain, Moment::now());
-        parked.into_iter().for_each(|send| self.queue(send));
+        let leave_chain = || {
+            let parked = self.writes.overwrites.lock().end(chunk.chain, Moment::now());
+            parked.into_iter().for_each(|send| self.queue(send));
+        };
+        if chunk.is_frozen() {
+            let copy = self.merge_with_frozen(&send, chunk);
+            leave_chain();
+            return self.send_new_chunk(&send, copy);
+        }
+        let outcome = self.overwrite(&send, chunk);
+        leave_chain();
         self.finish(&send, outcome.map(|()| None));
     }
 
-    fn overwrite(&self, send: &Send, place: Place) -> Result<()> {
+    fn send_new_chunk(self: &Arc<Self>, send: &Send, payload: Result<Payload>) {
+        let place = |payload| self.place_new_chunk(&send.inode, send.epoch, send.index, payload, &send.sends);
+        self.finish(send, payload.and_then(place).map(Some));
+    }
+
+    fn overwrite(&self, send: &Send, chunk: StoredChunk) -> Result<()> {
         let runs = send.bytes.runs();
         let overwrite = |payload: Payload| {
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
-            let chunk = place.chunk(send.inode.id, send.index);
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
             self.io.interruptibly_unless(&cancelled, |deadline| {
-                self.io.patch(place, chunk, send.epoch, patch, &payload, deadline)
+                self.io.patch(chunk, send.epoch, patch, &payload, deadline)
             })
         };
         if runs.len() <= MAX_PATCHES {
@@ -200,7 +212,7 @@ impl Core {
         let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
         let mut merged = Buffer::new((end - offset) as usize);
         let piece = Piece { index: send.index, offset, length: end - offset };
-        self.io.fetch_as_writer(send.inode.id, piece, Some(place), &mut merged)?;
+        self.io.fetch_as_writer(piece, Some(chunk), &mut merged)?;
         send.bytes.view().overlay(offset, &mut merged);
         overwrite(Payload::checksummed(offset, merged.freeze()))
     }

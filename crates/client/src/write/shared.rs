@@ -5,12 +5,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Place, Refusal};
+use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Reply};
 
+use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
-use crate::piece::{CHUNK, Piece, pieces, touches_hole};
+use crate::piece::{CHUNK, Piece, indexes, pieces, touches_hole};
 use crate::{Error, Result, interrupt};
 
 /// The chunks that a call has changed already. If the call is redone under another lease, changing them
@@ -67,12 +68,11 @@ impl Core {
         progress: &mut Progress,
     ) -> Result<()> {
         let range = offset..offset + bytes.len() as u64;
-        let work =
-            progress.remaining(range.clone()).map(|piece| Some((piece, state.layout.place(piece.index)?)));
+        let work = progress.remaining(range.clone()).map(|piece| Some((piece, state.locate(piece.index)?)));
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
         let outcomes = Guard::unlocked(state, || {
-            in_parallel(&work, |&(piece, place)| {
-                self.write_piece(inode, epoch, piece, place, &bytes[piece.in_buffer(offset)])
+            in_parallel(&work, |&(piece, chunk)| {
+                self.write_piece(epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
             })
         });
         if !extends {
@@ -101,18 +101,10 @@ impl Core {
         Ok(())
     }
 
-    fn write_piece(
-        &self,
-        inode: &Inode,
-        epoch: Epoch,
-        piece: Piece,
-        place: Place,
-        bytes: &[u8],
-    ) -> Result<()> {
+    fn write_piece(&self, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
         let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
-        let (chunk, patch) =
-            (place.chunk(inode.id, piece.index), Patch::overwrite(piece.offset, piece.length));
-        self.io.interruptibly(|deadline| self.io.patch(place, chunk, epoch, patch, &payload, deadline))
+        let patch = Patch::overwrite(piece.offset, piece.length);
+        self.io.interruptibly(|deadline| self.io.patch(chunk, epoch, patch, &payload, deadline))
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.
@@ -152,6 +144,10 @@ pub(super) fn pinning_mode<T>(
 /// Ensures that every chunk in `range` exists, and contains every append that has returned. Returns whether the write
 /// grows the file.
 fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
+    // Only an owner can put a copy in the place of a frozen chunk.
+    if indexes(range).filter_map(|index| state.locate(index)).any(StoredChunk::is_frozen) {
+        return Err(meta::Error::NeedsOwnership.into());
+    }
     let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
     let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
     if is_admitted && range.end <= size && !touches_hole(&state.layout, range) {

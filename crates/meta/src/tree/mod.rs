@@ -4,6 +4,7 @@
 //! So a tree can be rebuilt from any suffix of its history that contains one whole [`Rewrite`], however the
 //! rewrite's pages were interleaved with other changes.
 
+mod frozen;
 mod inodes;
 mod members;
 mod names;
@@ -21,6 +22,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::{ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
+use frozen::FrozenChunks;
 pub use inodes::Inodes;
 pub use members::{MemberPage, MemberSet};
 use names::Names;
@@ -69,6 +71,7 @@ pub struct Tree {
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
     pub snapshots: Snapshots,
+    pub frozen: FrozenChunks,
     pub quota: Quota,
     /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number.
     pub spared_below: u64,
@@ -146,6 +149,8 @@ impl Tree {
             Change::PreservedEntry { directory, cookie, last, link } => {
                 self.set_preserved_entry((directory, cookie, last), link);
             }
+            Change::Origins { inode, origins } => self.set_origins(inode, origins),
+            Change::Retained { origin, retained } => self.set_retained(origin, retained),
             Change::FrozenBelow { inode, below } => {
                 set_counted(&mut self.snapshots.frozen_below, inode, below, &mut self.totals, |_, _| {
                     Totals::of_frozen_bound()

@@ -182,6 +182,31 @@ pub struct Version {
     pub origins: Origins,
 }
 
+/// An amount of chunks that preserved versions name, and no live file does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retained {
+    pub chunks: u64,
+    /// A file's last chunk counts only up to the file's size.
+    pub bytes: u64,
+}
+
+impl Retained {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            chunks: self.chunks.saturating_add(other.chunks),
+            bytes: self.bytes.saturating_add(other.bytes),
+        }
+    }
+
+    /// The bytes of a last chunk may have been counted at another size of the file, so they need not cancel exactly.
+    pub fn minus(self, other: Self) -> Self {
+        Self {
+            chunks: self.chunks.saturating_sub(other.chunks),
+            bytes: self.bytes.saturating_sub(other.bytes),
+        }
+    }
+}
+
 /// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -234,4 +259,8 @@ pub enum Change {
     PreservedEntry { directory: InodeId, cookie: u64, last: u64, link: Option<Link> },
     /// The generation below which deleted snapshots have left a file's chunks frozen.
     FrozenBelow { inode: InodeId, below: Option<u64> },
+    /// The origins of a file that was restored from a snapshot.
+    Origins { inode: InodeId, origins: Option<Origins> },
+    /// How much of the chunks that `origin` created is kept only for snapshots.
+    Retained { origin: InodeId, retained: Option<Retained> },
 }

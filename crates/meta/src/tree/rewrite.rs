@@ -29,7 +29,7 @@ enum Stage {
     #[default]
     SmallTables,
     LargeTables,
-    Snapshots(SnapshotCursors),
+    Snapshots(Box<SnapshotCursors>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ struct SnapshotCursors {
     versions: Cursor<(InodeId, u64)>,
     entries: Cursor<EntryKey>,
     frozen_below: Cursor<InodeId>,
+    origins: Cursor<InodeId>,
+    retained: Cursor<InodeId>,
 }
 
 impl SnapshotCursors {
@@ -52,6 +54,10 @@ impl SnapshotCursors {
             Change::Version { inode, last, version: Some(Box::new(version.clone())) }
         } else if let Some(((directory, cookie, last), link)) = self.entries.advance(&snapshots.entries) {
             Change::PreservedEntry { directory, cookie, last, link: Some(link.clone()) }
+        } else if let Some((inode, origins)) = self.origins.advance(&tree.frozen.origins) {
+            Change::Origins { inode, origins: Some(origins.clone()) }
+        } else if let Some((origin, &retained)) = self.retained.advance(&tree.frozen.retained) {
+            Change::Retained { origin, retained: Some(retained) }
         } else {
             let (inode, &below) = self.frozen_below.advance(&snapshots.frozen_below)?;
             Change::FrozenBelow { inode, below: Some(below) }
@@ -88,7 +94,7 @@ impl Rewrite {
             Change::Garbage { number, garbage: Some(garbage.clone()) }
         } else {
             // If there are no snapshots, the pass ends here, and this stage is never stored.
-            self.stage = Stage::Snapshots(SnapshotCursors::default());
+            self.stage = Stage::Snapshots(Box::default());
             return self.step(tree);
         };
         vec![change]

@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use catena_types::{InodeId, Origins};
+use catena_types::InodeId;
 use catena_wire::meta::VolumeId;
 
 use super::members::{MemberPage, page_of};
@@ -124,12 +124,8 @@ impl Tree {
     /// becomes frozen and none thaws.
     pub fn frozen_below(&self, inode: InodeId) -> u64 {
         let held = self.snapshots.holding(inode, ..).next().map(|(_, snapshot)| snapshot.frozen_below);
-        held.max(self.snapshots.frozen_below.get(&inode).copied()).unwrap_or(0)
-    }
-
-    /// Where a live file has the chunks that were not written for it.
-    pub fn origins(&self, _inode: InodeId) -> Origins {
-        Origins::default()
+        let restored = self.frozen.origins.get(&inode).and_then(|origins| Some(origins.0.last()?.below));
+        held.max(self.snapshots.frozen_below.get(&inode).copied()).max(restored).unwrap_or(0)
     }
 
     pub(super) fn set_snapshot(&mut self, id: u64, snapshot: Option<Snapshot>) {

@@ -2,9 +2,9 @@
 
 use std::ops::{AddAssign, SubAssign};
 
-use catena_types::{CHUNK_BYTES, Layout};
+use catena_types::{CHUNK_BYTES, Layout, Origins};
 
-use super::{Garbage, Inode, Link, MemberPage, Record, Snapshot, Version};
+use super::{Garbage, Inode, Link, MemberPage, Record, Retained, Snapshot, Version};
 
 // What each kind of row takes in the log besides its names and values, rounded up.
 const INODE_BYTES: u64 = 52;
@@ -16,6 +16,8 @@ const XATTR_BYTES: u64 = 16;
 const SNAPSHOT_BYTES: u64 = 64;
 const MEMBER_PAGE_BYTES: u64 = 24;
 const FROZEN_BOUND_BYTES: u64 = 16;
+const ORIGIN_BYTES: u64 = 24;
+const RETAINED_BYTES: u64 = 24;
 /// What a version takes besides the inode or the entry that it preserves.
 const VERSION_BYTES: u64 = 8;
 
@@ -26,6 +28,8 @@ pub struct Totals {
     /// About the size of one [`Rewrite`](super::Rewrite).
     pub record_bytes: u64,
     pub garbage_chunks: u64,
+    /// In the chunks that only snapshots keep.
+    pub retained_bytes: u64,
 }
 
 impl Inode {
@@ -41,6 +45,11 @@ impl Inode {
 }
 
 impl Totals {
+    /// What the quota limits.
+    pub fn used_bytes(&self) -> u64 {
+        self.allocated_bytes.saturating_add(self.retained_bytes)
+    }
+
     pub(super) fn of_inode(inode: &Inode) -> Self {
         Self { allocated_bytes: inode.allocated_bytes(), ..Self::of_record(&inode.record, &inode.layout) }
     }
@@ -67,6 +76,14 @@ impl Totals {
 
     pub(super) fn of_frozen_bound() -> Self {
         Self::of_row(FROZEN_BOUND_BYTES, 0)
+    }
+
+    pub(super) fn of_origins(origins: &Origins) -> Self {
+        Self::of_row(ORIGIN_BYTES * origins.0.len() as u64, 0)
+    }
+
+    pub(super) fn of_retained(retained: &Retained) -> Self {
+        Self { retained_bytes: retained.bytes, ..Self::of_row(RETAINED_BYTES, 0) }
     }
 
     fn of_record(record: &Record, layout: &Layout) -> Self {
@@ -103,6 +120,7 @@ impl AddAssign for Totals {
         self.allocated_bytes = self.allocated_bytes.wrapping_add(other.allocated_bytes);
         self.record_bytes = self.record_bytes.wrapping_add(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_add(other.garbage_chunks);
+        self.retained_bytes = self.retained_bytes.wrapping_add(other.retained_bytes);
     }
 }
 
@@ -111,5 +129,6 @@ impl SubAssign for Totals {
         self.allocated_bytes = self.allocated_bytes.wrapping_sub(other.allocated_bytes);
         self.record_bytes = self.record_bytes.wrapping_sub(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_sub(other.garbage_chunks);
+        self.retained_bytes = self.retained_bytes.wrapping_sub(other.retained_bytes);
     }
 }

@@ -202,6 +202,9 @@ impl Volume {
             Operation::Create { parent, name, inode } => {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
             }
+            Operation::RestoreFile { view, parent, name, inode } => {
+                self.restore_file(client, *view, (*parent, name), inode).map(Outcome::Created)
+            }
             Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
             Operation::Remove { parent, name, directory, requester: by, .. } => {
                 self.remove(client, (*parent, name), *directory, by).map(done)
@@ -252,7 +255,11 @@ impl Volume {
     /// would grant stale leases.
     pub(super) fn reply_from_outcome(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
-            (Operation::Create { parent, name, inode: new }, Outcome::Created(inode)) => {
+            (
+                Operation::Create { parent, name, inode: new }
+                | Operation::RestoreFile { parent, name, inode: new, .. },
+                Outcome::Created(inode),
+            ) => {
                 let mut info = self.new_entry(waiter.context(), *parent, name, inode)?;
                 if info.grant.is_none() {
                     self.add_owner_grant(waiter.client, &mut info);

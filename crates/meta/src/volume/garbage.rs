@@ -1,7 +1,8 @@
 //! Deciding which inodes and chunks are no longer needed.
 //!
-//! A chunk is garbage once no layout refers to it and no writer can still publish its generation. Neither can
-//! be undone, so a decision to delete stays right however late it is carried out, and by whichever leader.
+//! A chunk is garbage once no layout, live or preserved for a snapshot, refers to it and no writer can still
+//! publish its generation. Neither can be undone, so a decision to delete stays right however late it is
+//! carried out, and by whichever leader.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -93,8 +94,12 @@ impl Volume {
         if !(known[0]..known[1]).contains(&inode) {
             return false;
         }
-        if self.tree.inode(inode).is_err() {
-            return generation <= self.serial || chunk.is_fence();
+        let place = Place { generation, chain };
+        if chunk.is_fence() {
+            // A fence outlives its file for as long as it keeps a lost writer's patch from a frozen chunk.
+            return self.tree.layouts_using(inode).next().is_none();
+        } else if self.tree.inode(inode).is_err() {
+            return generation <= self.serial && !self.tree.is_named(inode, index, place);
         }
         let open =
             self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.epoch.0 == generation)
@@ -102,7 +107,9 @@ impl Volume {
                 && !Bug::UnpublishedSwept.is_on();
         generation <= self.serial
             && !open
-            && !self.tree.names_chunk(inode, index, Place { generation, chain })
+            && self.jobs.generation_of_copy(inode) != Some(generation)
+            && !self.tree.names_chunk(inode, index, place)
+            && !self.tree.is_named(inode, index, place)
     }
 
     /// Takes the files that need a sweep. A file that is still being written stays queued.
@@ -113,7 +120,18 @@ impl Volume {
         quiet
     }
 
+    /// For chunks that the live file never named, or is about to let go of in the same attempt.
     pub(super) fn discard(&mut self, inode: InodeId, chunks: Layout) {
+        let oldest = chunks.runs().iter().map(|run| run.generation).min();
+        if oldest.is_some_and(|oldest| oldest < self.tree.frozen_below(inode)) {
+            self.discard_frozen(inode, &chunks);
+        } else {
+            self.add_garbage(inode, chunks);
+        }
+    }
+
+    /// For chunks that `inode` created, and that no layout names or ever will.
+    pub(super) fn add_garbage(&mut self, inode: InodeId, chunks: Layout) {
         if !chunks.is_empty() {
             let number = self.next_number();
             self.change(Change::Garbage { number, garbage: Some(Garbage { inode, chunks }) });
@@ -197,5 +215,6 @@ impl Volume {
             self.change(Change::FrozenBelow { inode, below: None });
         }
         self.change(Change::Inode { inode, record: None });
+        self.forget_unused_origins(inode);
     }
 }

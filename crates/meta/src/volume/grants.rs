@@ -233,6 +233,10 @@ impl Volume {
         self.record_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
+        // The copy will replace a chunk, and a reader would keep the old one in its layout.
+        if self.jobs.generation_of_copy(inode).is_some() {
+            return Err(AttemptError::Wait(inode));
+        }
         let shared = self.tree.is_being_written(inode)
             || self.jobs.is_busy(inode)
             || self.backlogs.is_pending(inode)
@@ -287,7 +291,10 @@ impl Volume {
             grant: mode.map(|mode| (mode, stored.layout.clone())),
             quota_grant,
             is_immutable: false,
-            frozen_below: mode.and_then(LeaseMode::epoch).map_or(0, |_| self.tree.frozen_below(inode)),
+            frozen_below: mode
+                .and_then(LeaseMode::epoch)
+                .filter(|_| !Bug::FrozenChunkPatched.is_on())
+                .map_or(0, |_| self.tree.frozen_below(inode)),
             origins: self.tree.origins(inode),
         }
     }

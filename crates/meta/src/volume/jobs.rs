@@ -1,4 +1,4 @@
-//! The chunk writes that the leader makes itself: binding holes, appending, and repairing.
+//! The chunk writes that the leader makes itself: binding holes, appending, repairing, and copying a frozen chunk.
 //!
 //! A file has one job at a time, and all the calls that arrive meanwhile share the next. A job starts only
 //! once its write epoch is durable, so a later leader knows that writes may still be in flight.
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
 use super::writing::indexes;
@@ -21,6 +21,8 @@ pub struct Job {
     pub inode: InodeId,
     /// The epoch that the writes carry, or below which a repair fences writers.
     pub epoch: Epoch,
+    /// The job must not patch a chunk of a lower generation.
+    pub frozen_below: u64,
     pub work: Work,
 }
 
@@ -33,6 +35,9 @@ pub enum Work {
     /// Fences the chains, then truncates the chunk that `trim` gives by index, place and new length. The
     /// result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
+    /// Copies the first `length` bytes of a frozen chunk to a new chunk, with the epoch as its generation. The result
+    /// names the new chunk. If the frozen chunk is lost the new one is not created, so it reads as lost too.
+    Copy { chain: ChainId, chunk: ChunkId, length: u32 },
 }
 
 /// Why a job failed. In every case some of its writes may have landed, or may yet land.
@@ -54,6 +59,9 @@ enum Running {
         holes: BTreeSet<u64>,
     },
     Repair,
+    Copy {
+        generation: u64,
+    },
 }
 
 /// The jobs that are running or about to start. A file has at most one running job.
@@ -77,6 +85,14 @@ impl Jobs {
         matches!(self.running.get(&inode), Some(Running::Write { holes, .. }) if holes.contains(&index))
             && !Bug::LeasedWhileCreated.is_on()
             || self.gathered.get(&inode).is_some_and(|holes| holes.contains(&index))
+    }
+
+    /// The generation of the chunk that the file's job is copying a frozen chunk to.
+    pub fn generation_of_copy(&self, inode: InodeId) -> Option<u64> {
+        match self.running.get(&inode)? {
+            &Running::Copy { generation } => Some(generation),
+            _ => None,
+        }
     }
 
     fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
@@ -104,8 +120,17 @@ impl Volume {
             (Running::Repair, Ok(found)) => {
                 self.finish_proposal(inode, !found.is_empty());
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
+                // The repair only fenced, which is enough for readers. The next writer waits for the copy.
+                if self.tree.frozen_boundary(inode).is_some() {
+                    self.add_taint(inode, Taint::DirtyTail);
+                }
             }
             (Running::Repair, Err(_)) => {}
+            (Running::Copy { .. }, Ok(copy)) => {
+                self.bind(inode, copy.clone());
+                self.change(Change::WriteEpoch { inode, write_epoch: None });
+            }
+            (Running::Copy { .. }, Err(_)) => self.cleanup.request_sweep(inode),
         }
         self.jobs.failure =
             result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
@@ -144,10 +169,7 @@ impl Volume {
         let planned = self.backlogs.get(&inode).map(|it| it.direct.planned().slice(written.clone()));
         let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
         let running = Running::Write { appends: records.len(), holes: holes.clone() };
-        self.start(
-            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, planned } },
-            running,
-        );
+        self.start(inode, epoch, Work::Write { offset, records, holes, bound, planned }, running);
     }
 
     /// Succeeds once the file's taint is less than `intolerable`. Until then it recalls leases and starts a
@@ -167,12 +189,17 @@ impl Volume {
         let size = self.tree.inodes[&inode].record.size;
         // Truncate now, while no client has the layout cached: readers may come back before the job ends.
         self.truncate(inode, size);
+        let frozen = self.tree.frozen_boundary(inode);
+        if let Some(boundary) = frozen.filter(|_| self.tree.taint(inode) == Taint::DirtyTail) {
+            return Err(self.start_copy(inode, boundary));
+        }
         let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
             Some(proposal) => Some((0, proposal.place(), proposal.size as u32)),
             None => self
                 .tree
                 .boundary(inode, size)
+                .filter(|_| frozen.is_none())
                 .map(|(index, place)| (index, place, (size % u64::from(CHUNK_BYTES)) as u32)),
         };
         // The trim needs a fence even after a plain truncation, or a deposed leader's trim could land on what
@@ -186,16 +213,27 @@ impl Volume {
             return Ok(());
         }
         let epoch = self.next_epoch();
-        self.start(Job { inode, epoch, work: Work::Repair { fence, trim } }, Running::Repair);
+        self.start(inode, epoch, Work::Repair { fence, trim }, Running::Repair);
         Err(self.waiters.block(inode))
     }
 
-    fn start(&mut self, job: Job, running: Running) {
+    /// Trims the file's last chunk, which is frozen, by copying the bytes that it keeps. That needs no fence: nobody
+    /// has been allowed to patch the frozen chunk, and no earlier writer knows of the copy.
+    fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place)) -> AttemptError {
+        let (epoch, chunk) = (self.next_epoch(), self.tree.origins(inode).chunk(inode, place, index));
+        let length = (self.tree.inodes[&inode].record.size % u64::from(CHUNK_BYTES)) as u32;
+        let work = Work::Copy { chain: place.chain, chunk, length };
+        self.start(inode, epoch, work, Running::Copy { generation: epoch.0 });
+        self.waiters.block(inode)
+    }
+
+    fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
+        let job = Job { inode, epoch, frozen_below: self.tree.frozen_below(inode), work };
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
         // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
             Running::Write { .. } => self.journal.gate_of_write_epoch(job.inode),
-            Running::Repair => self.journal.gate_of_inode(job.inode),
+            Running::Repair | Running::Copy { .. } => self.journal.gate_of_inode(job.inode),
         };
         let earlier = self.jobs.running.insert(job.inode, running);
         assert!(earlier.is_none(), "inode {} has one job at a time", job.inode);

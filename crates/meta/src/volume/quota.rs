@@ -82,7 +82,7 @@ impl Volume {
     pub fn usage(&self) -> Usage {
         let totals = self.tree.totals;
         Usage {
-            bytes: totals.allocated_bytes,
+            bytes: totals.used_bytes(),
             files: self.tree.inodes.len() as u64,
             quota: self.tree.quota,
             max_files: self.settings.max_inodes,
@@ -95,6 +95,7 @@ impl Volume {
             holds: self.leases.hold_count() as u64,
             garbage_chunks: totals.garbage_chunks,
             is_restoring: self.tree.spared_below > 0,
+            retained_bytes: totals.retained_bytes,
         }
     }
 
@@ -166,6 +167,11 @@ impl Volume {
         if growth <= free { Ok(()) } else { Err(self.refusal_of_bytes()) }
     }
 
+    /// Checks that the quota has room for this many more bytes.
+    pub(super) fn check_quota_for(&self, bytes: u64) -> Result<(), Error> {
+        if self.free_bytes().is_none_or(|free| bytes <= free) { Ok(()) } else { Err(self.refusal_of_bytes()) }
+    }
+
     /// Raises an owner's quota grant to at least `needed`.
     pub(super) fn request_quota(
         &mut self,
@@ -218,7 +224,7 @@ impl Volume {
         if self.is_too_full_for_layouts() {
             return Some(0);
         }
-        let taken = self.tree.totals.allocated_bytes.saturating_add(self.quota_ledger.granted_bytes);
+        let taken = self.tree.totals.used_bytes().saturating_add(self.quota_ledger.granted_bytes);
         self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
     }
 

@@ -8,6 +8,9 @@
 //!
 //! Whatever may leave bytes where none belong taints the write epoch: a truncation, a failed append, a writer
 //! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes.
+//!
+//! A frozen chunk is never patched. An owner replaces it with a copy, and so does a repair. A shared write epoch has no
+//! frozen chunk from the end of the file on, and a shared writer that meets one elsewhere must become the owner.
 
 use std::ops::Range;
 
@@ -82,6 +85,10 @@ impl Volume {
     /// by sequencing.
     pub(super) fn share(&mut self, inode: InodeId) -> Attempt<Epoch> {
         self.recall(inode, &[Right::Cached, Right::Owned], None)?;
+        // Appends patch the chunks from the end of the file on. The repair leaves no frozen chunk there.
+        if self.tree.has_frozen_chunk(inode, self.tree.end_index(inode)..u64::MAX) {
+            self.add_taint(inode, Taint::DirtyTail);
+        }
         self.repair(inode, Taint::DirtyTail)?;
         self.shared.entry(inode).or_default();
         if let Some(write_epoch) = self.tree.write_epochs.get(&inode) {
@@ -176,7 +183,7 @@ impl Volume {
         {
             return Err(Error::Invalid);
         }
-        let allocated_bytes = self.tree.inodes[&inode].allocated_bytes();
+        let used_bytes = self.tree.totals.used_bytes();
         match runs {
             // The common small file need not remember a wide stripe.
             [only] if then != AfterCommit::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
@@ -192,8 +199,7 @@ impl Volume {
             record.modified = modified.unwrap_or(record.modified);
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
-        self.quota_ledger
-            .reduce_grant(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
+        self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
         match then {
             AfterCommit::Keep => {}
             AfterCommit::Release | AfterCommit::Abandon => {
@@ -277,7 +283,7 @@ impl Volume {
         // That may have taken an expired writer's range lease.
         self.check_shared_writer(client, inode, epoch)?;
         self.check_quota_to_grow(inode, &bytes)?;
-        if extends && bytes.start < size {
+        if extends && bytes.start < size || self.tree.has_frozen_chunk(inode, indexes(&bytes)) {
             return Err(Error::NeedsOwnership.into());
         } else if extends && self.waiters.is_blocked(inode) {
             return Err(AttemptError::Wait(inode));

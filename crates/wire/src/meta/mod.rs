@@ -586,6 +586,17 @@ pub enum Operation {
         /// The directory that the snapshots were taken of.
         directory: InodeId,
     },
+    /// Creates a file with the contents of a file in a snapshot, and copies no data. Answered as [`Self::Create`] is.
+    RestoreFile {
+        /// The file in the snapshot.
+        view: InodeId,
+        /// The directory that gets the new entry.
+        parent: InodeId,
+        /// The new entry's name.
+        name: Name,
+        /// The new file's owner and permissions.
+        inode: NewInode,
+    },
 }
 
 impl Operation {

@@ -56,6 +56,9 @@ pub struct Usage {
     /// The volume was restored from a backup, and keeps the chunks that the backup does not name until the operator
     /// finishes the restore.
     pub is_restoring: bool,
+    /// The part of `bytes` that only snapshots keep.
+    #[serde(default)]
+    pub retained_bytes: u64,
 }
 
 impl Usage {

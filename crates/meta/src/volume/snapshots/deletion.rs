@@ -96,10 +96,6 @@ impl Volume {
         unseen.len()
     }
 
-    fn drop_version(&mut self, inode: InodeId, last: u64) {
-        self.change(Change::Version { inode, last, version: None });
-    }
-
     /// Drops the directory's preserved entries that no snapshot sees, from `first_cookie` on. Returns the cookie to go
     /// on from if the budget runs out.
     fn prune_entries(&mut self, directory: InodeId, first_cookie: u64, budget: &mut usize) -> Option<u64> {

@@ -2,7 +2,8 @@
 //!
 //! A snapshot is taken behind a `barrier`, which finds its members and waits until none of them is being written. From
 //! then on, each member's old value is [preserved](crate::tree::Snapshots) before its first change. Clients read the
-//! snapshot through `views`, and `deletion` drops what only that snapshot needed.
+//! snapshot through `views`, and `deletion` drops what only that snapshot needed. `space` decides when a
+//! snapshot's chunk is freed, and `restoring` makes a new file from a view.
 //!
 //! A directory's snapshots are the entries of a *container*: a real directory named `.snapshots`, which exists while
 //! there are any. Ordinary leases cover the container and its entries. Its parent's listing, link count and times do
@@ -16,6 +17,8 @@
 
 mod barrier;
 mod deletion;
+mod restoring;
+mod space;
 mod views;
 
 use catena_types::{Era, Feature, InodeId};
@@ -111,6 +114,7 @@ impl Tree {
 fn changed_entries(operation: &Operation) -> impl Iterator<Item = (InodeId, &[u8])> {
     let entries = match operation {
         Operation::Create { parent, name, .. }
+        | Operation::RestoreFile { parent, name, .. }
         | Operation::Link { parent, name, .. }
         | Operation::Remove { parent, name, .. }
         | Operation::Graft { parent, name, .. } => [Some((parent, name)), None],

@@ -55,6 +55,15 @@ impl Chains {
                 }
                 Some(created)
             }
+            &Work::Copy { chain, chunk, length } => {
+                let copy = striped(chunk.index..chunk.index + 1, epoch.0);
+                let place = copy.place(chunk.index)?;
+                if let Some(mut bytes) = self.chunks.get(&(chain, chunk)).cloned() {
+                    bytes.retain(|&offset, _| offset < chunk.index * CHUNK + u64::from(length));
+                    self.chunks.insert((place.chain, place.chunk(inode, chunk.index)), bytes);
+                }
+                Some(copy)
+            }
             Work::Repair { fence, trim } => {
                 for &chain in fence {
                     let fence = self.fences.entry((chain, inode)).or_default();

@@ -1,0 +1,44 @@
+//! Turns an entry of a file's layout into a chunk that can be read or patched.
+//!
+//! [`ChunkIo`](super::ChunkIo) accepts nothing else. So every read finds a chunk under the inode that created it, and
+//! no patch reaches a frozen chunk.
+
+use catena_types::{ChainId, ChunkId, InodeId, Origins, Place};
+use catena_wire::meta::InodeInfo;
+
+/// A chunk that a layout names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StoredChunk {
+    pub chain: ChainId,
+    pub id: ChunkId,
+    is_frozen: bool,
+}
+
+impl StoredChunk {
+    /// A frozen chunk is or was part of a snapshot. A writer must replace it with a copy.
+    pub fn is_frozen(self) -> bool {
+        self.is_frozen
+    }
+
+    pub fn place(self) -> Place {
+        Place { generation: self.id.generation, chain: self.chain }
+    }
+}
+
+/// Which of a file's chunks are frozen, and which inodes created them. It comes with each grant of a layout.
+#[derive(Debug, Default)]
+pub(crate) struct FrozenChunks {
+    below: u64,
+    origins: Origins,
+}
+
+impl FrozenChunks {
+    pub fn of(info: &InodeInfo) -> Self {
+        Self { below: info.frozen_below, origins: info.origins.clone() }
+    }
+
+    pub fn locate(&self, file: InodeId, index: u64, place: Place) -> StoredChunk {
+        let id = self.origins.chunk(file, place, index);
+        StoredChunk { chain: place.chain, id, is_frozen: place.generation < self.below || id.inode != file }
+    }
+}

@@ -1,0 +1,75 @@
+//! Changes a frozen chunk by replacing it with a copy.
+//!
+//! Only an owner does so, because the readers of a shared file cache its layout. The copy is a new chunk of the owner's
+//! generation, which no other host sees until a commit puts it in the frozen chunk's place. If the owner is lost before
+//! that, the file keeps the frozen chunk, so no write is left half done. Later writes patch the copy.
+
+use std::sync::Arc;
+
+use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Patch, Payload};
+
+use super::behind::Sends;
+use super::placement::NewChunk;
+use super::race::Placed;
+use super::resources::Send;
+use crate::Result;
+use crate::chunk_io::StoredChunk;
+use crate::client::Core;
+use crate::inode::{Guard, Inode};
+use crate::piece::Piece;
+
+impl Core {
+    /// The frozen chunk's bytes, with the send's on top. Fails if the frozen chunk is lost, so that its other bytes
+    /// never turn into zeros.
+    pub(super) fn merge_with_frozen(&self, send: &Send, frozen: StoredChunk) -> Result<Payload> {
+        let (mut copy, stored_bytes) = self.read_frozen(frozen, CHUNK_BYTES)?;
+        send.bytes.view().overlay(0, &mut copy);
+        let written_end = send.bytes.runs().last().map_or(0, |run| run.end as usize);
+        Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end))))
+    }
+
+    /// Replaces a frozen chunk with a copy that has a hole punched by `patch`. The owner must be drained.
+    pub(super) fn punch_frozen(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        epoch: Epoch,
+        frozen: StoredChunk,
+        patch: Patch,
+    ) -> Result<()> {
+        let Some(sends) = state.owner_at(epoch).map(|owner| owner.sends.clone()) else { return Ok(()) };
+        let index = frozen.id.index;
+        let placed = Guard::unlocked(state, || {
+            let (mut copy, stored_bytes) = self.read_frozen(frozen, patch.keep)?;
+            copy[patch.offset as usize..][..patch.length as usize].fill(0);
+            let payload = Payload::checksummed(0, copy.freeze().slice(..stored_bytes));
+            self.place_new_chunk(inode, epoch, index, payload, &sends)
+        })?;
+        if let Some(behind) = state.write_behind().filter(|behind| Arc::ptr_eq(behind.sends, &sends)) {
+            behind.outbox.end_send(index, Some(placed), behind.layout);
+            self.advance(inode, state, index);
+        }
+        Ok(())
+    }
+
+    /// Creates a chunk of the epoch's generation, on whichever chain takes it first.
+    pub(super) fn place_new_chunk(
+        &self,
+        inode: &Inode,
+        epoch: Epoch,
+        index: u64,
+        payload: Payload,
+        sends: &Sends,
+    ) -> Result<Placed> {
+        let chunk = ChunkId { inode: inode.id, generation: epoch.0, index };
+        NewChunk { chunk, epoch, payload, sends }.place(&self.io, &self.writes.hedging)
+    }
+
+    /// The chunk's first `length` bytes, and how many of them it stores. The rest are zeros.
+    fn read_frozen(&self, frozen: StoredChunk, length: u32) -> Result<(Buffer, usize)> {
+        let mut bytes = Buffer::new(length as usize);
+        let piece = Piece { index: frozen.id.index, offset: 0, length };
+        let stored_bytes = self.io.fetch_as_writer(piece, (length > 0).then_some(frozen), &mut bytes)?;
+        Ok((bytes, stored_bytes))
+    }
+}

@@ -1,0 +1,61 @@
+//! Restores one file from a snapshot, without copying its data.
+//!
+//! The new file names the view's chunks, and its origins say which inodes created them. Those chunks are frozen for
+//! every file that names them, so the restored file and the original can both be written without affecting each other.
+
+use std::collections::BTreeSet;
+
+use catena_types::{ClientId, InodeId};
+use catena_wire::meta::{Error, Kind, NewInode};
+
+use super::space::by_origin;
+use crate::tree::{Change, Record};
+use crate::volume::{Attempt, Volume};
+
+impl Volume {
+    /// The new file has the view's contents, times and extended attributes, and the owner and permissions in `new`.
+    pub(in crate::volume) fn restore_file(
+        &mut self,
+        client: ClientId,
+        view: InodeId,
+        (parent, name): (InodeId, &[u8]),
+        new: &NewInode,
+    ) -> Attempt<InodeId> {
+        self.tree.record(view)?;
+        let source = self.tree.view(view).filter(|it| it.record.kind == Kind::File).ok_or(Error::Invalid)?;
+        if new.kind != Kind::File || new.wants_ownership {
+            return Err(Error::Invalid.into());
+        }
+        let (old, layout) = (source.record.clone(), source.layout.clone());
+        let mut origins = self.tree.origins_of_view(&source);
+        let parts = by_origin(view, &origins, &layout).into_iter();
+        let retained = Vec::from_iter(
+            parts.map(|(origin, chunks)| (origin, self.tree.retained_part(origin, chunks, old.size))),
+        );
+        // Without this, the list would grow each time that a restored file is itself restored.
+        let used = BTreeSet::from_iter(retained.iter().map(|&(origin, _)| origin));
+        origins.0.retain(|origin| used.contains(&origin.inode));
+        let allocated_bytes =
+            layout.chunk_count().saturating_mul(catena_types::CHUNK_BYTES.into()).min(old.size);
+        self.check_quota_for(allocated_bytes.saturating_sub(retained.iter().map(|(_, it)| it.bytes).sum()))?;
+        let xattrs =
+            Vec::from_iter(self.tree.visible_xattrs(view).map(|(name, value)| (name.clone(), value.clone())));
+
+        let inode = self.create(client, parent, name, new)?;
+        let Record { size, accessed, modified, has_xattrs, detail, .. } = old;
+        self.update(inode, |record| {
+            *record = Record { size, accessed, modified, has_xattrs, detail, ..*record }
+        });
+        if !layout.is_empty() {
+            self.change(Change::Origins { inode, origins: Some(origins) });
+            self.change(Change::Layout { inode, unbound: 0..0, bound: layout });
+        }
+        for (name, value) in xattrs {
+            self.change(Change::Xattr { inode, name, value: Some(value) });
+        }
+        for (origin, part) in retained {
+            self.count_retained(origin, |counted| counted.minus(part));
+        }
+        Ok(inode)
+    }
+}
