@@ -98,6 +98,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         volume: VolumeId(config.volume),
         max_inodes: config.max_files,
         store_bytes: u64::from(config.store_mib) << 20,
+        ..Settings::default()
     };
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;

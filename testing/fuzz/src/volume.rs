@@ -149,6 +149,7 @@ impl Rig<'_> {
                 appends: vec![],
                 is_last_page: true,
                 predecessors: Vec::new(),
+newest_level: catena_types::FormatLevel::NEWEST,
             };
             self.post(Some(client), Request::Join(join));
             self.settle();
@@ -309,6 +310,7 @@ impl Rig<'_> {
             appends,
             is_last_page: true,
             predecessors: Vec::new(),
+newest_level: catena_types::FormatLevel::NEWEST,
         };
         self.post(Some(client), Request::Join(join));
     }

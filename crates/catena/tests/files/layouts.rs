@@ -21,6 +21,7 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
         claims: vec![],
         is_last_page: true,
         predecessors: Vec::new(),
+        newest_level: catena_types::FormatLevel::NEWEST,
     };
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
     let operation = Operation::Acquire { inode, want: Want::Read };

@@ -121,6 +121,7 @@ impl Raw {
             appends: vec![],
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: catena_types::FormatLevel::NEWEST,
         };
         let Ok(Reply::Joined(joined)) = session.ask(meta::Request::Join(join)) else { panic!() };
         session.joined = joined.join_serial;
@@ -363,6 +364,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             appends,
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: catena_types::FormatLevel::NEWEST,
         };
         assert_eq!(session.ask(meta::Request::Join(join)), Err(Error::Forbidden));
         assert_eq!(session.ask(meta::Request::Backup { from: 0 }), Err(Error::NeedsAdmin));

@@ -185,6 +185,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 appends: append_page.to_vec(),
                 is_last_page: last,
                 predecessors: self.session.identity.lock().predecessors.clone(),
+                newest_level: FormatLevel::NEWEST,
             };
             let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_TIMEOUT)? else {
                 return Err(meta::Error::Invalid);

@@ -100,11 +100,18 @@ pub struct Settings {
     pub max_inodes: u64,
     /// The size at which the store would stop taking writes.
     pub store_bytes: u64,
+    /// The size of one step in taking or deleting a snapshot, in directory entries. Other calls run between steps.
+    pub snapshot_step_entries: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { volume: VolumeId(0), max_inodes: 15_000_000, store_bytes: catena_store::ETCD_QUOTA_BYTES }
+        Self {
+            volume: VolumeId(0),
+            max_inodes: 15_000_000,
+            store_bytes: catena_store::ETCD_QUOTA_BYTES,
+            snapshot_step_entries: 100_000,
+        }
     }
 }
 

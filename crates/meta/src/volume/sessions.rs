@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{ClientId, FormatLevel, InodeId, Moment};
 use catena_wire::meta::{
     Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
     SESSION_LEASE, Serial,
@@ -53,6 +53,8 @@ pub struct Session {
     /// While the session has yet to join at `floor`: what it has claimed so far.
     pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
+    /// The highest format level that the client knows.
+    pub newest_level: FormatLevel,
     poll: Option<(Ticket, Moment)>,
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
@@ -181,7 +183,7 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, claims, appends, is_last_page, predecessors } = join;
+        let Join { client, floor, claims, appends, is_last_page, predecessors, newest_level } = join;
         if predecessors.len() > MAX_PREDECESSORS || predecessors.contains(&client) {
             return Err(Error::Invalid);
         }
@@ -194,6 +196,7 @@ impl Volume {
         }
         let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
         let join_serial = session.floor;
+        session.newest_level = newest_level;
         session.last_heard = self.now.moment;
         if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
             return Err(Error::Rejoin { floor: join_serial });

@@ -49,7 +49,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::{ChainId, ChunkId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe, Write};
+use catena_types::{
+    ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
+};
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
@@ -198,6 +200,10 @@ pub struct Join {
     /// The sessions of earlier processes of the same mount, which must have exited. Meta ends them,
     /// moves their holds and locks to this session, and answers [`Error::Rejoin`] to ask for its claims.
     pub predecessors: Vec<ClientId>,
+    /// The highest format level that the client knows. Once the cluster allows snapshots, meta refuses the calls of a
+    /// client that does not know them: it would overwrite their chunks.
+    #[serde(default)]
+    pub newest_level: FormatLevel,
 }
 
 /// An appended record that meta has [`Ordered`], and that the client does not yet know to be durable.

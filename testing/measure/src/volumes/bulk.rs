@@ -122,6 +122,7 @@ impl Session {
             claims: Vec::new(),
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: catena_types::FormatLevel::NEWEST,
         });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
         let (poller, mut poll) =

@@ -39,6 +39,7 @@ impl Meta {
             appends: Vec::new(),
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: catena_types::FormatLevel::NEWEST,
         };
         let Reply::Joined(joined) = meta.ask(Request::Join(join)) else {
             panic!("a join is answered in kind")

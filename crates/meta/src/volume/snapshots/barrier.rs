@@ -21,8 +21,6 @@ use crate::volume::{Attempt, AttemptError, Volume};
 /// Long enough to outwait a dead writer's session and repair its files. After that the snapshot fails, so that one
 /// unavailable chain does not hold up all of the tree's writers.
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(30);
-/// One step of the walk takes a few milliseconds.
-const ENTRIES_PER_STEP: usize = 100_000;
 /// Finding a directory's first entry costs about as much as reading this many.
 const DIRECTORY_COST: usize = 4;
 
@@ -52,9 +50,9 @@ impl Barrier {
         Self { call, root, began, members, unread: vec![(root, 0)] }
     }
 
-    fn walk_one_step(&mut self, tree: &Tree) -> Result<(), Error> {
+    fn walk_one_step(&mut self, tree: &Tree, budget: usize) -> Result<(), Error> {
         let mut cost = 0;
-        while let Some((directory, first)) = self.unread.pop_if(|_| cost < ENTRIES_PER_STEP) {
+        while let Some((directory, first)) = self.unread.pop_if(|_| cost < budget) {
             cost += DIRECTORY_COST;
             for (cookie, link) in tree.entries_from(directory, first).filter(|(_, it)| !tree.is_hidden(it)) {
                 if VolumeId::of(link.inode) != VolumeId::of(directory) {
@@ -63,7 +61,7 @@ impl Barrier {
                 self.members.insert(link.inode);
                 self.unread.extend((link.kind == Kind::Directory).then_some((link.inode, 0)));
                 cost += 1;
-                if cost >= ENTRIES_PER_STEP {
+                if cost >= budget {
                     self.unread.push((directory, cookie + 1));
                     break;
                 }
@@ -92,7 +90,7 @@ impl Volume {
         if now - barrier.began >= BARRIER_TIMEOUT {
             return Err(Error::SnapshotTimedOut.into());
         }
-        barrier.walk_one_step(&self.tree)?;
+        barrier.walk_one_step(&self.tree, self.settings.snapshot_step_entries)?;
         if barrier.unread.is_empty() { Ok(()) } else { Err(self.wait_for_time()) }
     }
 

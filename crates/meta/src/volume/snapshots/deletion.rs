@@ -10,8 +10,8 @@ use catena_wire::meta::{Error, Requester, SNAPSHOTS_DIRECTORY};
 use crate::tree::{Change, Snapshot};
 use crate::volume::{Attempt, Volume};
 
-/// The rows that one tick may look at, which takes a few milliseconds.
-const ROWS_PER_TICK: usize = 16_384;
+/// Looking at a row here costs as much as reading this many entries in the walk that takes a snapshot.
+const ENTRIES_PER_ROW: usize = 6;
 /// A change costs as much as looking at this many rows.
 const CHANGE_COST: usize = 4;
 /// Deletion pauses while this many bytes of changes wait for the store, so that it never crowds out calls.
@@ -59,7 +59,8 @@ impl Volume {
 
     /// Takes the next step in deleting the snapshots that are marked as deleted.
     pub(in crate::volume) fn tick_deletion(&mut self) {
-        let mut budget = if self.journal.open_bytes() < MAX_OPEN_GROUP_BYTES { ROWS_PER_TICK } else { 0 };
+        let rows = self.settings.snapshot_step_entries.div_ceil(ENTRIES_PER_ROW);
+        let mut budget = if self.journal.open_bytes() < MAX_OPEN_GROUP_BYTES { rows } else { 0 };
         while budget > 0 {
             let first = self.tree.snapshots.first_deleted().map(|id| Deletion { id, next: (InodeId(0), 0) });
             let Some(Deletion { id, next }) = self.deletion.or(first) else { return };

@@ -26,6 +26,7 @@ impl Rig {
             appends: vec![],
             is_last_page: last,
             predecessors: Vec::new(),
+            newest_level: FormatLevel::NEWEST,
         }))
         .unwrap()
     }

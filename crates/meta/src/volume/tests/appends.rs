@@ -26,6 +26,7 @@ fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
         appends,
         is_last_page: false,
         predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
     }))
     .unwrap();
     rig.join(client, Some(floor), vec![]);

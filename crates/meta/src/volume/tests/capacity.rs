@@ -16,6 +16,7 @@ impl Rig {
             appends: vec![],
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: FormatLevel::NEWEST,
         }))
     }
 

@@ -11,6 +11,7 @@ mod quota;
 mod recovery;
 mod scale;
 mod simulation;
+mod snapshots;
 mod takeovers;
 mod writing;
 
@@ -18,7 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, InodeId, Layout, Run};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, FormatLevel, InodeId, Layout, Run};
 use catena_wire::meta::*;
 
 use super::{Job, JobError, Output, Settings, TICK, Ticket, Time, Volume};
@@ -215,6 +216,7 @@ impl Rig {
             appends: Vec::new(),
             is_last_page: true,
             predecessors: Vec::new(),
+            newest_level: FormatLevel::NEWEST,
         })) else {
             panic!("{client} cannot join")
         };

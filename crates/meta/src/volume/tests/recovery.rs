@@ -107,6 +107,7 @@ fn an_expiry_is_repeated_until_the_client_has_heard_of_it() {
         appends: Vec::new(),
         is_last_page: true,
         predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
     }))
     .unwrap();
     rig.fail_over();
@@ -239,6 +240,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         appends: Vec::new(),
         is_last_page: true,
         predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
     }));
     let cut = rig.send(A, truncate(inode, 0));
     assert_eq!(rig.wait(cut, Duration::from_secs(1)), None);

@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use super::snapshots::{create_snapshot, delete_snapshot};
 use super::*;
 
 const FILES_PER_GROUP: u64 = 50;
@@ -75,4 +76,48 @@ fn a_large_volume() {
         assert!(answered == ticket && mode(&info(response)) == LeaseMode::Cached);
     }
     println!("{:.0} shuffled opens a second", 1e6 / began.elapsed().as_secs_f64());
+}
+
+/// Ticks until `is_over`, and prints how long that would take a real leader, and its longest step.
+fn time_ticks(rig: &mut Rig, what: &str, is_over: impl Fn(&Rig) -> bool) {
+    let (mut ticks, mut longest, mut total) = (0, Duration::ZERO, Duration::ZERO);
+    while !is_over(rig) {
+        let began = Instant::now();
+        rig.now = later(rig.now, TICK);
+        rig.volume.tick(rig.now);
+        let step = began.elapsed();
+        (ticks, longest, total) = (ticks + 1, longest.max(step), total + step.max(TICK));
+        rig.settle();
+    }
+    println!("{what}: {total:.0?} in {ticks} ticks, of which the longest took {longest:.1?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn snapshots_of_a_large_volume() {
+    let files: u64 = std::env::var("FILES").map_or(1_000_000, |text| text.parse().unwrap());
+    let mut rig = Rig::with_snapshots();
+    (0..files)
+        .step_by(FILES_PER_GROUP as usize)
+        .for_each(|first| add_files(&mut rig, first..first + FILES_PER_GROUP));
+    let record_bytes = rig.volume.tree.totals.record_bytes;
+    for name in ["first", "second", "third"] {
+        let ticket = rig.send(B, create_snapshot(ROOT, name));
+        time_ticks(&mut rig, "create", |rig| rig.replies.contains_key(&ticket));
+    }
+    println!("{} B a snapshot", (rig.volume.tree.totals.record_bytes - record_bytes) / 3);
+
+    rig.peer(A).sequence = 2 * files;
+    let (parent, began) = (rig.root_of(ROOT, "first"), Instant::now());
+    for number in 0..1_000_000 {
+        let name = format!("shard-{:010}.tar", number * 7_919_113 % files).into();
+        rig.send(B, Operation::Lookup { parent, name, want: Want::Read });
+        let Some(Output::Reply(_, response)) = rig.volume.take_outputs().pop() else { panic!() };
+        assert!(info(response).is_immutable);
+    }
+    println!("{:.0} shuffled opens a second in a snapshot", 1e6 / began.elapsed().as_secs_f64());
+    for name in ["first", "second", "third"] {
+        rig.call(B, delete_snapshot(ROOT, name)).unwrap();
+        time_ticks(&mut rig, "delete", |rig| rig.volume.tree.snapshots.first_deleted().is_none());
+    }
 }

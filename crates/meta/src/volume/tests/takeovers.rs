@@ -15,7 +15,15 @@ const A_WHILE: Duration = Duration::from_secs(2);
 
 fn first_join(client: ClientId, predecessors: &[ClientId]) -> Request {
     let (claims, appends, predecessors) = (Vec::new(), Vec::new(), predecessors.to_vec());
-    Request::Join(Join { client, floor: None, claims, appends, is_last_page: true, predecessors })
+    Request::Join(Join {
+        client,
+        floor: None,
+        claims,
+        appends,
+        is_last_page: true,
+        predecessors,
+        newest_level: FormatLevel::NEWEST,
+    })
 }
 
 fn open(inode: InodeId, locked: bool) -> Claim {

@@ -481,6 +481,7 @@ impl Client {
                 appends: self.kept.values().map(listed).collect(),
                 is_last_page: true,
                 predecessors: self.predecessors.clone(),
+                newest_level: catena_types::FormatLevel::NEWEST,
             }),
         };
         self.outbox.push(Event::Request(self.index, request.clone()));
