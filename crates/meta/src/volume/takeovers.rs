@@ -41,13 +41,14 @@ impl Volume {
     /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
     /// the ones that it needs.
     pub(super) fn take_over(&mut self, predecessor: ClientId, successor: ClientId) {
+        // The successor has open files to claim even if the predecessor's session has ended already.
+        self.session(successor).joining.get_or_insert_default();
         self.sessions.replaced.insert(predecessor);
         let Some(session) = self.sessions.get(&predecessor) else { return };
         for inode in session.held.clone() {
             self.edit_hold(inode, successor, |_| ());
         }
         self.move_locks(predecessor, successor);
-        self.session(successor).joining.get_or_insert_default();
         // This leader does not know which unlinked files the predecessor had open.
         if self.sessions.is_unreclaimed(predecessor) {
             self.sessions.unreclaimed.insert(successor);

@@ -166,7 +166,7 @@ fn the_successor_of_an_expired_session_learns_which_locks_were_taken() {
 #[test]
 fn a_guest_takes_over_no_writer_and_cannot_prolong_a_failover() {
     let mut rig = Rig::new();
-    assert!(matches!(rig.ask_as_guest(first_join(SUCCESSOR, &[A, B])), Ok(Reply::Joined(_))));
+    assert!(matches!(rig.ask_as_guest(first_join(SUCCESSOR, &[A, B])), Err(Error::Rejoin { .. })));
     rig.make_written("file", 1);
 
     rig.fail_over();
@@ -180,4 +180,18 @@ fn a_guest_takes_over_no_writer_and_cannot_prolong_a_failover() {
         rig.wait(ticket, Duration::from_secs(1)).is_some()
     });
     assert!(guest != SUCCESSOR && seconds.is_some_and(|seconds| seconds <= 22), "{seconds:?}");
+}
+
+#[test]
+fn the_successor_of_an_ended_session_has_no_locks_but_holds_its_open_files() {
+    let mut rig = Rig::new();
+    let [file, locked] = ["file", "locked"].map(|name| rig.make_written(name, 1));
+    rig.call(A, lock(locked)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.call(A, Operation::Leave).unwrap();
+    let joined = rig.take_over(SUCCESSOR, &[A], vec![open(file, false), open(locked, true)]);
+    assert_eq!(joined.unlocked, [locked]);
+    rig.call(B, unlink("file")).unwrap();
+    rig.pass(A_WHILE);
+    assert!(rig.volume.tree.inode(file).is_ok());
 }
