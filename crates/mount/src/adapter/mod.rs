@@ -100,7 +100,8 @@ impl Adapter {
             lock_waiters: AtomicUsize::new(0),
             records,
         };
-        adapter.take_over(device).map(|()| adapter)
+        adapter.take_over(device).inspect_err(|_| table.close())?;
+        Ok(adapter)
     }
 
     /// Makes `directory` the mount's root. Call it before the first request.

@@ -4,10 +4,12 @@
 //! be right whether or not the kernel got that reply.
 //!
 //! Values are encoded by position, and read by the next and the previous release. To change one, add a version.
+//!
+//! A process that cannot take over closes the table before it drops any record, so that another binary can still try.
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use catena_recovery::{Kind, Record, RecoveryTable};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -56,7 +58,10 @@ impl Records {
     pub fn open(table: &RecoveryTable) -> anyhow::Result<Self> {
         let take = |kind| table.take_inherited(kind).pop().map(|(record, _)| record);
         let (in_use, complete) = (take(IN_USE), take(COMPLETE));
-        ensure!(in_use.is_none() || complete.is_some(), INCOMPLETE);
+        if in_use.is_some() && complete.is_none() {
+            table.close();
+            bail!(INCOMPLETE);
+        }
         let complete = Some(complete.map_or_else(|| table.insert(COMPLETE, &[]), Ok)?);
         let _in_use = Some(in_use.map_or_else(|| table.insert(IN_USE, &[]), Ok)?);
         Ok(Self { table: table.clone(), markers: Arc::new(Mutex::new(Markers { _in_use, complete })) })
@@ -76,8 +81,10 @@ impl Records {
         kind: Kind,
     ) -> (usize, impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T>) {
         let (count, inherited) = self.table.drain_inherited(kind);
+        let table = self.table.clone();
         let values = inherited.map(move |(record, bytes)| {
             let Versioned::V1(value) = postcard::from_bytes(&bytes)
+                .inspect_err(|_| table.close())
                 .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
             Ok((value, Saved(Some(record))))
         });

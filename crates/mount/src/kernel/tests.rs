@@ -180,7 +180,18 @@ fn a_table_that_lacks_a_record_is_refused() {
     );
     assert!(records.check_complete().is_err());
     table.close();
-    assert!(Records::open(&open()).is_err());
+    assert!(Records::open(&open()).is_err() && Records::open(&open()).is_err());
+}
+
+#[test]
+fn a_process_that_cannot_read_a_record_leaves_all_of_them_for_the_next() {
+    let first = Process::first();
+    first.look_up("a", &file(0));
+    let _of_a_later_release = first.table.insert(records::NODE, &[1]).unwrap();
+    first.table.close();
+    let table = RecoveryTable::open(first.memory.try_clone().unwrap()).unwrap();
+    assert!(Files::restore(Arc::new(Device::null().unwrap()), &Records::open(&table).unwrap()).is_err());
+    assert_eq!([records::NODE, records::FILE].map(|kind| first.saved(kind).len()), [2, 1]);
 }
 
 /// If this fails, the next release would misread this one's records. Add a version instead of changing the bytes here.
