@@ -6,13 +6,13 @@
 
 use std::ffi::OsString;
 use std::hash::{BuildHasher, RandomState};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType, sockopt};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,8 @@ impl Listener {
     pub fn accept(&self) -> Option<(Caller, Remount)> {
         for _ in 0..MAX_WAITING_CALLERS {
             let caller = Caller(Channel(net::accept_with(&self.0, SocketFlags::CLOEXEC).ok()?));
-            let user = sockopt::socket_peercred(&caller.0).ok()?.uid;
-            if !user.is_root() && user != geteuid() {
+            let user = peer_user(&caller.0).ok()?;
+            if user != 0 && user != geteuid().as_raw() {
                 caller.answer(&Err(anyhow!("only root and the mount's owner may remount it")));
             } else if is_readable(&caller.0, REQUEST_TIMEOUT) {
                 return caller.0.receive().ok().map(|(request, _)| (caller, request));
@@ -128,7 +128,7 @@ impl RunningMount {
             // Not blocking, so that another user's socket with a full queue cannot hold this up.
             let socket = new_socket(SocketFlags::NONBLOCK)?;
             if net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?).is_ok()
-                && sockopt::socket_peercred(&socket)?.uid.as_raw() == self.owner
+                && peer_user(&socket)? == self.owner
             {
                 rustix::io::ioctl_fionbio(&socket, false)?;
                 return Ok(Some(Channel(socket)));
@@ -140,6 +140,20 @@ impl RunningMount {
 
 fn name_prefix(DeviceNumber(major, minor): DeviceNumber) -> String {
     format!("catena-mount/{major}:{minor}/")
+}
+
+/// Rustix cannot return the credentials of a peer outside this PID namespace, whose process ID is zero.
+fn peer_user(socket: impl AsFd) -> std::io::Result<u32> {
+    let (mut peer, socket) =
+        (libc::ucred { pid: 0, uid: u32::MAX, gid: u32::MAX }, socket.as_fd().as_raw_fd());
+    let mut length = size_of_val(&peer) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `peer`.
+    match unsafe {
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut length)
+    } {
+        0 => Ok(peer.uid),
+        _ => Err(std::io::Error::last_os_error()),
+    }
 }
 
 fn new_socket(flags: SocketFlags) -> rustix::io::Result<OwnedFd> {
