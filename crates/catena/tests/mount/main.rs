@@ -13,6 +13,7 @@ mod removals;
 mod renames;
 mod stale_size;
 mod subdirectories;
+mod successors;
 mod supervisor;
 mod whole_calls;
 

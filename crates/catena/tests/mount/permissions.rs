@@ -45,7 +45,7 @@ fn a_chmod_on_one_host_binds_users_of_another_at_once() {
 
 /// Whether another user can read the file after each change of its mode, while this host writes it without pause. Each
 /// write makes the kernel ignore the attributes that are on their way to it.
-fn readable_amid_writes(file: &fs::File, here: &Path, there: &Path) -> [bool; 5] {
+pub fn readable_amid_writes(file: &fs::File, here: &Path, there: &Path) -> [bool; 5] {
     let is_done = AtomicBool::new(false);
     std::thread::scope(|scope| {
         for _ in 0..4 {
