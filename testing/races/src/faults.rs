@@ -1,6 +1,7 @@
 //! The faults besides delays. Each kind has a thread of its own, so they overlap.
 
 use std::ops::Range;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -28,6 +29,10 @@ pub enum Fault {
     Expiry,
     /// The last mount takes the place of that host, and is frozen until its lease has run out
     Pause,
+    /// The last mount takes the place of that host, and its serving process is killed
+    Crash,
+    /// A mount's serving process is replaced as for an upgrade, which no call may notice
+    Upgrade,
 }
 
 /// Injects faults into a lab while rounds run.
@@ -35,6 +40,8 @@ pub struct Injector<'a> {
     pub lab: &'a Lab,
     pub relay: &'a Relay,
     pub frail: Node,
+    /// The `catena` under test.
+    pub binary: &'a Path,
     pub random: Random,
 }
 
@@ -42,7 +49,8 @@ impl Injector<'_> {
     /// Lets the cluster run for a while, has the fault happen once, and ends it.
     pub fn inject(&mut self, fault: Fault) -> Result<()> {
         let plan = self.lab.plan();
-        sleep(self.milliseconds(1000..4000));
+        let is_brief = matches!(fault, Fault::Crash | Fault::Upgrade);
+        sleep(self.milliseconds(if is_brief { 50..1000 } else { 1000..4000 }));
         match fault {
             Fault::Reset => Ok(()),
             Fault::Meta => {
@@ -70,6 +78,12 @@ impl Injector<'_> {
                 self.lab.pause(self.frail)?;
                 sleep(self.milliseconds(10_500..14_000));
                 self.lab.resume(self.frail)
+            }
+            Fault::Crash => self.lab.crash(self.frail),
+            Fault::Upgrade => {
+                let mut mounts = plan.nodes(Kind::Mount);
+                mounts.retain(|&mount| mount != self.frail);
+                self.lab.upgrade(*mounts.choose(&mut self.random).expect("checked at the start"), self.binary)
             }
         }
     }

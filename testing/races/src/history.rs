@@ -124,8 +124,10 @@ pub enum Answer {
 /// One recorded call: who made it, when, and what the answer was.
 pub struct Call {
     pub host: String,
-    /// Its host may have been silent past its lease.
+    /// Its host may have been silent past its lease, or have crashed.
     pub is_frail: bool,
+    /// Its host is frail only because its serving process is killed.
+    pub may_crash: bool,
     pub thread: usize,
     /// The file that it was about, or that it found.
     pub inode: Option<u64>,

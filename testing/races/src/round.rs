@@ -44,14 +44,16 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
     let began = Instant::now();
     let racer = |host, thread, new| Racer::take(host, thread, &name, new, setting.geometry, began);
     let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));
-    let mut founder = racer(cast.frail.filter(|_| setting.is_early).unwrap_or(founder), 0, true)?;
+    // A round cannot go on if its first calls fail, as they may in a crash.
+    let mut founder =
+        racer(cast.frail.filter(|frail| setting.is_early && !frail.may_crash).unwrap_or(founder), 0, true)?;
 
     let players = cast.players(&mut random);
     let start = Barrier::new(players.len() + 1);
     let race = |host, thread, seed| {
         let racer = racer(host, thread, false);
         start.wait();
-        Ok(racer?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host.is_frail)))
+        Ok(racer?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host)))
     };
     let mut prologue = setting.prologue(&mut random).into_iter();
     if !setting.is_early {
@@ -146,6 +148,7 @@ impl<'a> Racer<'a> {
             time: start..self.began.elapsed(),
             host: self.host.name.clone(),
             is_frail: self.host.is_frail,
+            may_crash: self.host.may_crash,
             thread: self.thread,
             inode,
             request,

@@ -65,8 +65,12 @@ pub struct Config {
 }
 
 impl Config {
-    fn pauses(&self) -> bool {
-        self.faults.contains(&Fault::Pause)
+    fn has(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+
+    fn has_frail_mount(&self) -> bool {
+        self.has(Fault::Pause) || self.has(Fault::Crash)
     }
 }
 
@@ -100,42 +104,53 @@ struct Stats {
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let has_host = config.mounts + config.libraries > 0 || config.python.is_some();
     ensure!(has_host, "there must be a host; raise --mounts or --libraries, or give --python");
-    ensure!(!config.pauses() || config.mounts >= 2, "pausing a mount needs another; raise --mounts");
+    let needs_sturdy_mount = config.has_frail_mount() || config.has(Fault::Upgrade);
+    let min_mounts = u16::from(config.has_frail_mount()) + u16::from(needs_sturdy_mount);
+    ensure!(config.mounts >= min_mounts, "these faults need {min_mounts} mounts; raise --mounts");
+    ensure!(!(config.has(Fault::Pause) && config.has(Fault::Crash)), "pause and crash need a run each");
     catena_lab::isolate()?;
     let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
     let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
     let lab = Arc::new(Lab::create(&config.directory, binary, &options)?);
-    let outcome = conduct(config, &lab);
+    let outcome = conduct(config, &lab, binary);
     outcome.and(lab.down())
 }
 
 /// Makes no call to the file system once the rounds have begun, so nothing can hang it.
-fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
+fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
     let seed = u64::from(config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
     let stage = Arc::new(Stage::set(config, lab, seed)?);
     pauses::begin().context("cannot start the profiling timer")?;
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
-    let kinds_of_lane = if stage.frail.is_some() { 2 + SLOW_LANES } else { 1 };
+    let kinds_of_lane = match &stage.frail {
+        Some(frail) if frail.may_crash => 2,
+        Some(_) => 2 + SLOW_LANES,
+        None => 1,
+    };
     for kind in (0..kinds_of_lane).flat_map(|kind| std::iter::repeat_n(kind, config.lanes.into())) {
         repeat(&stage, &reporter, move |stage| {
             let frail = stage.frail.as_ref().filter(|_| kind > 0);
             stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1 })
         });
     }
-    let frail =
-        Kind::Mount.node(if config.pauses() { config.mounts - 1 } else { config.mounts + config.libraries });
+    let frail = Kind::Mount.node(if config.has_frail_mount() {
+        config.mounts - 1
+    } else {
+        config.mounts + config.libraries
+    });
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
+        let binary = binary.to_owned();
         repeat(&stage, &reporter, move |Stage { lab, relay, .. }| {
             let random = Random::seed_from_u64(seeds.next().expect("seeds do not run out"));
-            Injector { lab, relay, frail, random }.inject(fault).map(|()| News::Fault)
+            Injector { lab, relay, frail, binary: &binary, random }.inject(fault).map(|()| News::Fault)
         });
     }
     drop(reporter);
     let Stats { rounds, calls, faults, with_failures, undecided, wrong } = listen(config, &stage, &news)?;
     println!(
-        "{rounds} rounds, {calls} calls, {faults} faults. {with_failures} rounds in which a lapsed host got \
+        "{rounds} rounds, {calls} calls, {faults} faults. {with_failures} rounds in which a frail host got \
          errors, {undecided} with too many orders to search, {wrong} with a wrong answer"
     );
     ensure!(wrong == 0, "promises were broken");
@@ -191,26 +206,27 @@ impl Stage {
             let config = catena_client::Config::new(lab.credentials(Role::Client), plan.managers());
             let config = catena_client::Config { source_ip: Some(source_ip), cache_mib: Some(16), ..config };
             let client = Client::connect(config)?;
-            anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
+            anyhow::Ok(Host { name, access: Access::Library(client), is_frail, may_crash: false })
         };
         let mount = |(root, index)| {
             let mapper = Arc::new(Mapper::start()?);
             let access = Access::Mount { root, mapper, sees_callers: lab.plan().mounts_see_callers() };
-            Ok(Host { name: format!("mount-{index}"), access, is_frail: false })
+            Ok(Host { name: format!("mount-{index}"), access, is_frail: false, may_crash: false })
         };
         let mut sturdy: Vec<_> = lab.mounts().into_iter().zip(0..).map(mount).collect::<Result<_>>()?;
-        let paused = sturdy.pop_if(|_| config.pauses()).map(|mount| Ok(Host { is_frail: true, ..mount }));
+        let make_frail = |mount| Ok(Host { is_frail: true, may_crash: config.has(Fault::Crash), ..mount });
+        let frail_mount = sturdy.pop_if(|_| config.has_frail_mount()).map(make_frail);
         for index in 0..config.libraries {
             sturdy.push(library(format!("library-{index}"), address(config.mounts + index), false)?);
         }
         if let Some(python) = &config.python {
             for name in (0..PYTHON_HOSTS).map(|index| format!("python-{index}")) {
                 let access = Access::Package(Interpreter::start(python, lab, &name)?);
-                sturdy.push(Host { name, access, is_frail: false });
+                sturdy.push(Host { name, access, is_frail: false, may_crash: false });
             }
         }
         let expiries = config.faults.contains(&Fault::Expiry);
-        let frail = paused.or_else(|| expiries.then(|| library("frail".into(), frail_address, true)));
+        let frail = frail_mount.or_else(|| expiries.then(|| library("frail".into(), frail_address, true)));
         let (next_seed, until) =
             (AtomicU64::new(seed << 32), Instant::now() + Duration::from_secs(config.seconds));
         Ok(Self {

@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 use crate::history::{CHUNK_BYTES, Cell, Geometry, NAMES, Opening, Request};
+use crate::host::Host;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum Kind {
@@ -197,7 +198,7 @@ pub struct Script<'a> {
 }
 
 impl<'a> Script<'a> {
-    pub fn draw(setting: &'a Setting, thread: usize, seed: u64, is_first_host: bool, is_frail: bool) -> Self {
+    pub fn draw(setting: &'a Setting, thread: usize, seed: u64, is_first_host: bool, host: &Host) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let count = *[1, 1, 2, setting.kinds.len()].choose(&mut random).expect("there are counts");
         let mut kinds = Vec::from_iter(setting.kinds.iter().copied().cycle().skip(thread).take(count));
@@ -206,8 +207,8 @@ impl<'a> Script<'a> {
             kinds = setting.kinds.iter().copied().filter(|kind| is_look(kind) != is_first_host).collect();
         }
         // A host that expires loses its locks, and is not told when.
-        kinds.retain(|&kind| !(is_frail && kind == Kind::Lock));
-        Self { setting, random, kinds, is_frail, read_up_to: 0 }
+        kinds.retain(|&kind| !(host.may_expire() && kind == Kind::Lock));
+        Self { setting, random, kinds, is_frail: host.is_frail, read_up_to: 0 }
     }
 
     pub fn length(&self) -> usize {

@@ -51,9 +51,9 @@ impl Model for Attributes {
     }
 }
 
-pub fn step(call: &Call) -> Option<Step> {
+pub fn step(call: &Call, answer: &Answer) -> Option<Step> {
     let thread = call.thread;
-    Some(match (&call.request, &call.answer) {
+    Some(match (&call.request, answer) {
         (&Request::Chmod(permissions), Answer::Done) => Step::Chmod(permissions),
         (_, &Answer::Status { permissions, .. }) => Step::Permissions(permissions),
         (&Request::SetTag(tag), Answer::Done) => Step::SetTag(tag),

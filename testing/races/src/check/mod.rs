@@ -7,6 +7,10 @@
 //! Only a *frail* host, which faults may silence for longer than its lease, may get errors. Its writes since
 //! its descriptor's last sync are then *optional*. They must still take effect during their calls, so one
 //! that lands late, over another host's write, is caught.
+//!
+//! A host that is frail because it crashes is held to more: it keeps its locks, and its calls that change nothing never
+//! fail, except reads of a file whose writes it may have lost. A change that fails there may have taken effect, but only
+//! before the call returned.
 
 mod attributes;
 mod contents;
@@ -26,13 +30,20 @@ use crate::history::{Answer, Call, Geometry, Request};
 
 /// The calls are in the order in which they began.
 pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
-    if let Some(index) = calls.iter().position(|call| !is_possible(call)) {
+    if let Some(index) = calls.iter().position(|call| !is_possible(call, calls)) {
         return Verdict::Wrong(vec![index]);
     }
-    let mut verdicts = vec![judge::<names::Names>(events(calls, names::steps))];
-    for inode in BTreeSet::from_iter(calls.iter().filter_map(|call| call.inode)) {
-        let steps =
-            |call: &Call| Vec::from_iter(attributes::step(call).filter(|_| call.inode == Some(inode)));
+    let inodes = BTreeSet::from_iter(calls.iter().filter_map(|call| call.inode));
+    let steps_on_names = |call: &Call| match was_cut_short(call) {
+        true => names::steps_if_done(call, &inodes),
+        false => names::steps(call),
+    };
+    let mut verdicts = vec![judge::<names::Names>(events(calls, steps_on_names))];
+    for &inode in &inodes {
+        let steps = |call: &Call| {
+            let answer = if was_cut_short(call) { &Answer::Done } else { &call.answer };
+            Vec::from_iter(attributes::step(call, answer).filter(|_| call.inode == Some(inode)))
+        };
         verdicts.push(judge::<attributes::Attributes>(events(calls, steps)));
         verdicts.push(judge::<contents::Contents>(events_of_contents(geometry, calls, inode)));
     }
@@ -44,10 +55,33 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
     verdicts.into_iter().max_by_key(gravity).expect("the directory was judged")
 }
 
+/// Whether a crash may have failed the call after it had taken effect.
+fn was_cut_short(call: &Call) -> bool {
+    call.may_crash && call.errno() == Some(libc::EIO)
+}
+
+/// Whether the call's host had begun to write the file. If a crash loses the write, reads fail until the next `open`.
+fn follows_own_write(call: &Call, calls: &[Call]) -> bool {
+    let is_own = |other: &&Call| other.host == call.host && other.inode == call.inode;
+    calls.iter().filter(is_own).any(|other| writes(other) && other.time.start <= call.time.end)
+}
+
+fn writes(call: &Call) -> bool {
+    matches!(call.request, Request::Write { .. } | Request::Append { .. } | Request::Punch(_))
+}
+
+fn survives_a_crash(request: &Request) -> bool {
+    use Request::{Find, GetTag, List, Lock, Open, Peek, Read, Stat};
+    matches!(request, Find(_) | List | Read(_) | Peek(_) | Stat | GetTag | Lock(_))
+        || matches!(request, Open(_, opening) if !opening.create)
+}
+
 /// Whether the call could have had its answer in any state at all.
-fn is_possible(call: &Call) -> bool {
+fn is_possible(call: &Call, calls: &[Call]) -> bool {
     let Some(errno) = call.errno() else { return true };
     match (&call.request, errno) {
+        (Request::Read(_), libc::EIO) if call.may_crash => follows_own_write(call, calls),
+        (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
         (Request::Open(_, opening), libc::ENOENT) => !opening.create,
         (Request::Open(_, opening), libc::EEXIST) => opening.exclusive,
@@ -62,13 +96,8 @@ fn is_possible(call: &Call) -> bool {
 
 fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event<Step>> {
     let of_call = |(index, call): (usize, &Call)| {
-        let time = call.time.clone();
-        steps(call).into_iter().map(move |step| Event {
-            call: index,
-            step,
-            time: time.clone(),
-            is_optional: false,
-        })
+        let (time, is_optional) = (call.time.clone(), was_cut_short(call));
+        steps(call).into_iter().map(move |step| Event { call: index, step, time: time.clone(), is_optional })
     };
     calls.iter().enumerate().flat_map(of_call).collect()
 }
@@ -76,9 +105,15 @@ fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event
 fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Event<contents::Step>> {
     let on_file = Vec::from_iter(calls.iter().filter(|call| call.inode == Some(inode)));
     let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file)));
-    let steps = |call: &Call| match call.inode == Some(inode) {
-        true => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
-        false => Vec::new(),
+    let steps = |call: &Call| match (&call.request, &call.answer) {
+        _ if call.inode != Some(inode) => Vec::new(),
+        // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
+        (&Request::Peek(at), Answer::Cells(cells))
+            if cells.is_empty() && call.may_crash && !follows_own_write(call, calls) =>
+        {
+            vec![contents::Step::Peek(at, 0)]
+        }
+        _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
     };
     let mut events = events(calls, steps);
     events.retain_mut(|event| {
@@ -91,7 +126,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
             return !(sees_buffers && doubts.iter().any(overlaps));
         }
         event.is_optional = doubt(call, &on_file).is_some();
-        if call.errno().is_some() {
+        if call.errno().is_some() && !call.may_crash {
             event.time.end = Duration::MAX;
         }
         true
@@ -102,8 +137,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
 
 /// For a change that may have been lost: from when it was made until its thread was told so.
 fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
-    use Request::{Allocate, Append, Close, Punch, Sync, Truncate, Write};
-    let writes = |call: &Call| matches!(call.request, Write { .. } | Append { .. } | Punch(_));
+    use Request::{Allocate, Close, Sync, Truncate};
     let resizes = matches!(change.request, Truncate(_) | Allocate(_));
     if !change.is_frail || !(writes(change) || (resizes && change.errno().is_some())) {
         return None;

@@ -114,3 +114,15 @@ pub fn steps(call: &Call) -> Vec<Step> {
     };
     step.into_iter().chain(further).collect()
 }
+
+/// The steps that a failed call may have taken. A failed create may have made any of `inodes`, or a file that nobody saw.
+pub fn steps_if_done(call: &Call, inodes: &BTreeSet<u64>) -> Vec<Step> {
+    match call.request {
+        Request::Open(name, _) => {
+            let unseen = u64::MAX - call.time.start.as_nanos() as u64;
+            let create = |&inode| Step::Create { name, inode, exclusive: true };
+            inodes.iter().chain([&unseen]).map(create).collect()
+        }
+        _ => steps(&Call { answer: Answer::Done, ..call.clone() }),
+    }
+}

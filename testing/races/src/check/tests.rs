@@ -8,7 +8,7 @@ const SMALL: Geometry = Geometry { origin: 0, cell_bytes: 8 };
 fn call(thread: usize, time: Range<u64>, request: Request, answer: Answer) -> Call {
     let time = Duration::from_millis(time.start)..Duration::from_millis(time.end);
     let host = String::new();
-    Call { host, is_frail: false, thread, inode: Some(7), request, answer, time }
+    Call { host, is_frail: false, may_crash: false, thread, inode: Some(7), request, answer, time }
 }
 
 fn write(thread: usize, time: Range<u64>, at: usize, cells: Range<Cell>) -> Call {
@@ -52,6 +52,26 @@ fn a_write_may_vanish_only_if_its_host_is_told_and_may_never_land_late() {
     assert!(!is_explained(SMALL, &history(lost(), &[1, 2])));
     assert!(!is_explained(SMALL, &history(Answer::Done, &[3])));
     assert!(!is_explained(SMALL, &[call(0, 0..1, Request::Close, lost())]));
+}
+
+#[test]
+fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_may_not_fail() {
+    let failed = |time, request| Call {
+        is_frail: true,
+        may_crash: true,
+        ..call(0, time, request, Answer::Failed(libc::EIO))
+    };
+    let create =
+        call(1, 0..1, Request::Open('a', Opening { create: true, ..Opening::default() }), Answer::Done);
+    let find = |time, is_found| {
+        call(1, time, Request::Find('a'), if is_found { Answer::Done } else { Answer::Failed(libc::ENOENT) })
+    };
+    let history = |first, second| {
+        [create.clone(), failed(2..3, Request::Unlink('a')), find(4..5, first), find(6..7, second)]
+    };
+    assert!(is_explained(SMALL, &history(true, true)) && is_explained(SMALL, &history(false, false)));
+    assert!(!is_explained(SMALL, &history(true, false)));
+    assert!(!is_explained(SMALL, &[failed(0..1, Request::Read(0..8))]));
 }
 
 #[test]

@@ -21,8 +21,10 @@ const TAG: &str = "user.tag";
 pub struct Host {
     pub name: String,
     pub access: Access,
-    /// Faults may silence it for longer than its lease.
+    /// Faults may silence it for longer than its lease, or crash it.
     pub is_frail: bool,
+    /// It is a frail mount whose serving process is killed. Its lease never runs out.
+    pub may_crash: bool,
 }
 
 /// How a host reaches the cluster.
@@ -33,6 +35,10 @@ pub enum Access {
 }
 
 impl Host {
+    pub fn may_expire(&self) -> bool {
+        self.is_frail && !self.may_crash
+    }
+
     /// A directory in the root, which is made if it is to be `new`.
     pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
         Ok(match &self.access {
