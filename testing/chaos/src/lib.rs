@@ -7,7 +7,7 @@
 //! and logs each call, while the main job runs and *episodes* of `faults` follow one another. Then every
 //! process of the cluster is killed at once, the cluster is restarted, and an *audit* reads everything back.
 //! The `check` is a pure function of the resulting `history`. `remote` runs one round against a cluster on
-//! other machines.
+//! other machines, and `upgrade` runs one during a rolling upgrade.
 //!
 //! The *conductor*, which is the process that runs the rounds, makes no call into a mount, so no mount can
 //! hang it.
@@ -23,11 +23,13 @@ mod remote;
 mod report;
 mod round;
 mod run;
+mod upgrade;
 mod workloads;
 
 pub use recorder::record;
 pub use remote::{RemoteConfig, record_remote};
 pub use run::{Config, recheck, run};
+pub use upgrade::{UpgradeConfig, upgrade};
 
 /// The unit of atomicity that the documents give.
 const CHUNK: u64 = 4 << 20;

@@ -31,6 +31,8 @@ enum Command {
     Chaos(catena_chaos::Config),
     /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
     RecordRemote(catena_chaos::RemoteConfig),
+    /// Record and check as chaos does, while a lab is upgraded node by node, rolled back, upgraded again and finalised
+    Upgrade(catena_chaos::UpgradeConfig),
     /// Check again the history that a round of chaos has left
     Recheck {
         /// Such as DIR/chaos/1
@@ -76,6 +78,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
     match command {
         Command::Chaos(config) => catena_chaos::run(&config, &locate(catena)?),
         Command::RecordRemote(config) => catena_chaos::record_remote(&config, &locate(catena)?),
+        Command::Upgrade(config) => catena_chaos::upgrade(&config, &locate(catena)?),
         Command::Recheck { round, json } => catena_chaos::recheck(&round, json),
         Command::Races(config) => catena_races::run(&config, &locate(catena)?),
         Command::Fleet(config) => catena_fleet::run(&config, &locate(catena)?),
