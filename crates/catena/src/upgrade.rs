@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use catena_lab::poll;
 use catena_wire::manager::Admin;
 use catena_wire::upgrade::{NodeKind, RELEASE_REPORT_LIFETIME, Releases};
@@ -10,6 +10,9 @@ use serde_json::json;
 
 use crate::cluster::{Address, Cluster};
 use crate::terminal::{Output, Step, plural, table};
+
+/// How long the meta leaders may take to learn of a new level.
+const VOLUME_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -50,6 +53,14 @@ fn finalise(cluster: &Cluster, output: Output) -> Result<()> {
     let releases = settled_releases(cluster)?;
     let (before, level) = (releases.format_level, releases.newest_level());
     cluster.order(Admin::Finalise(level))?;
+    step.report(format!("waiting for every volume to take up level {level}"));
+    let is_in_use = poll(VOLUME_TIMEOUT, || {
+        Ok(cluster.status()?.volumes().values().all(|usage| usage.format_level >= level))
+    })?;
+    ensure!(
+        is_in_use,
+        "the cluster is at format level {level}, but some volume does not use it yet; check its meta servers"
+    );
     step.end();
     let text = if level == before {
         format!(

@@ -25,12 +25,17 @@ pub struct FormatLevel(pub u16);
 
 /// Something that stays off until the cluster has reached its [level](Feature::level).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {}
+pub enum Feature {
+    /// Meta stores where each file's last gap ends, so that a new leader still knows.
+    StoredGaps,
+}
 
 impl Feature {
     /// The first level that allows the feature.
     pub const fn level(self) -> FormatLevel {
-        match self {}
+        match self {
+            Self::StoredGaps => FormatLevel(2),
+        }
     }
 }
 
@@ -38,7 +43,7 @@ impl FormatLevel {
     /// The level of a store or a drive that has recorded none.
     pub const FIRST: Self = Self(1);
     /// The highest level that this release knows. A new cluster starts at it.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(2);
 
     /// Whether a cluster at this level may use `feature`.
     pub fn allows(self, feature: Feature) -> bool {

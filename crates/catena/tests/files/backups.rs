@@ -97,6 +97,7 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     cluster.wait(Goal::FullyReplicated, Duration::from_secs(120)).unwrap();
     assert!(cluster.status().unwrap().revision > revision);
 
+    assert_eq!(cluster.status().unwrap().releases.format_level, catena_types::FormatLevel::NEWEST);
     fill(&client, b"after the restore");
     assert_eq!(errno(client.lookup(emptied, b"old")), None);
     for client in [client, cluster.client()] {

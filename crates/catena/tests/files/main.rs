@@ -23,4 +23,5 @@ mod sharing;
 mod slices;
 mod slow;
 mod stores;
+mod upgrades;
 mod zero_copy;

@@ -129,6 +129,8 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
     tree.range_leases.clear();
+    // Somebody may have written zeros into a gap since the backup.
+    tree.gap_ends.clear();
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
         tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());

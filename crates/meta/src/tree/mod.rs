@@ -32,6 +32,9 @@ pub const LAST_CLIENT: ClientId = ClientId(u64::MAX);
 /// The end and the holder of each range, by file and start. A file's ranges never overlap each other.
 pub type HeldRanges = BTreeMap<(InodeId, u64), (u64, ClientId)>;
 
+/// Where each file's last gap ends, for the files that have one.
+pub type GapEnds = BTreeMap<InodeId, u64>;
+
 /// A file, a directory or another kind of inode. Only files have chunks in their layout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Inode {
@@ -58,6 +61,7 @@ pub struct Tree {
     pub range_leases: HeldRanges,
     pub appending: BTreeMap<InodeId, Serial>,
     pub proposals: BTreeMap<InodeId, Proposal>,
+    pub gap_ends: GapEnds,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, SessionState>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -128,6 +132,7 @@ impl Tree {
             Change::Quota(quota) => self.quota = quota,
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,
+            Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),
         }
     }
 

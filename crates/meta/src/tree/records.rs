@@ -192,4 +192,6 @@ pub enum Change {
     RangeLease { inode: InodeId, start: u64, lease: Option<(u64, ClientId)> },
     /// The cluster's format level. The first level is never recorded. Each variant below this one needs a level.
     FormatLevel(FormatLevel),
+    /// Where a file's last gap ends, or 0 if it has none. Needs `Feature::StoredGaps`.
+    GapsEnd { inode: InodeId, end: u64 },
 }

@@ -52,7 +52,7 @@ fn whole_layout(inode: InodeId, layout: &Layout) -> Option<Change> {
     (!layout.is_empty()).then(|| Change::Layout { inode, unbound: 0..u64::MAX, bound: layout.clone() })
 }
 
-/// These grow with the number of clients, not of files.
+/// These grow with the number of clients, not of files, or have a fixed limit.
 fn small_tables(tree: &Tree) -> Vec<Change> {
     let mut changes = vec![
         Change::NextNumber(tree.next_number),
@@ -84,6 +84,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     }
     for (&inode, &proposal) in &tree.proposals {
         changes.push(Change::Proposal { inode, proposal: Some(proposal) });
+    }
+    for (&inode, &end) in &tree.gap_ends {
+        changes.push(Change::GapsEnd { inode, end });
     }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });

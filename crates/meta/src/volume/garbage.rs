@@ -192,7 +192,7 @@ impl Volume {
         }
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
-        self.gaps.remove(inode);
+        self.truncate_gaps(inode, 0);
         self.change(Change::Inode { inode, record: None });
     }
 }

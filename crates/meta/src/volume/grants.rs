@@ -307,7 +307,7 @@ impl Volume {
             device,
             size,
             allocated_bytes,
-            gaps_end: self.gaps.end(inode),
+            gaps_end: self.gaps_end(inode),
             accessed,
             modified,
             changed,

@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
-//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Gaps`, `Jobs` |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 
@@ -67,7 +67,6 @@ pub use writing::indexes;
 
 use self::appends::Backlogs;
 use self::contention::Contention;
-use self::gaps::Gaps;
 use self::garbage::Cleanup;
 use self::holders::Leases;
 use self::jobs::Jobs;
@@ -77,7 +76,7 @@ use self::range_leases::RangeRecalls;
 use self::sessions::Sessions;
 use self::waiters::Waiters;
 use crate::log::Writer;
-use crate::tree::{Change, Record, Tree};
+use crate::tree::{Change, GapEnds, Record, Tree};
 
 /// How often [`Volume::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -182,7 +181,8 @@ pub struct Volume {
     range_recalls: RangeRecalls,
     backlogs: Backlogs,
     jobs: Jobs,
-    gaps: Gaps,
+    /// Empty once the format level lets the tree hold them.
+    unstored_gap_ends: GapEnds,
     quota_ledger: QuotaLedger,
     cleanup: Cleanup,
 }
@@ -211,7 +211,7 @@ impl Volume {
             range_recalls: RangeRecalls::default(),
             backlogs: Backlogs::default(),
             jobs: Jobs::default(),
-            gaps: Gaps::default(),
+            unstored_gap_ends: GapEnds::new(),
             quota_ledger: QuotaLedger::default(),
         };
         if volume.tree.inodes.is_empty() {
@@ -262,6 +262,7 @@ impl Volume {
     pub fn raise_format_level(&mut self, level: FormatLevel) {
         if level > self.tree.format_level && level.check_known().is_ok() {
             self.change(Change::FormatLevel(level));
+            self.store_gaps();
         }
     }
 

@@ -82,6 +82,7 @@ impl Volume {
     pub fn usage(&self) -> Usage {
         let totals = self.tree.totals;
         Usage {
+            format_level: self.tree.format_level,
             bytes: totals.allocated_bytes,
             files: self.tree.inodes.len() as u64,
             quota: self.tree.quota,

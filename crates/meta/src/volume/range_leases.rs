@@ -119,7 +119,7 @@ impl Volume {
         self.bind(inode, bound.clone());
         self.discard_losers(inode, epoch, discarded);
         if gaps_end > self.tree.inodes[&inode].record.size {
-            self.gaps.record(inode, gaps_end.min(size));
+            self.record_gap(inode, gaps_end.min(size));
         }
         if !bound.is_empty() {
             self.grow(inode, size);

@@ -186,7 +186,7 @@ impl Volume {
             self.drop_proposal(inode);
         }
         self.discard_losers(inode, epoch, &commit.discarded);
-        self.gaps.record(inode, commit.gaps_end.min(size));
+        self.record_gap(inode, commit.gaps_end.min(size));
         self.update(inode, |record| {
             record.size = record.size.max(size);
             record.modified = modified.unwrap_or(record.modified);
@@ -245,9 +245,9 @@ impl Volume {
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
-            return self.repair(inode, Taint::DirtyTail).map(|()| self.gaps.record(inode, size));
+            return self.repair(inode, Taint::DirtyTail).map(|()| self.record_gap(inode, size));
         }
-        self.gaps.truncate(inode, size);
+        self.truncate_gaps(inode, size);
         self.truncate(inode, size);
         if size < old_size && self.tree.boundary(inode, size).is_some() {
             self.add_taint(inode, Taint::DirtyTail);
@@ -327,7 +327,7 @@ impl Volume {
             }
             self.change(Change::Reservation { inode, start, reservation: None });
             if start > self.tree.file(inode)?.record.size {
-                self.gaps.record(inode, start);
+                self.record_gap(inode, start);
             }
             self.grow(inode, end);
             self.waiters.wake(inode);

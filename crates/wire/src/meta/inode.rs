@@ -128,7 +128,7 @@ pub struct Attributes {
     /// The size less its holes, to the nearest chunk.
     pub allocated_bytes: u64,
     /// Zeros below this offset may be a *gap*: bytes that nobody wrote, because the file grew past them. Zeros from
-    /// here on must be treated as data. Meta does not store it, so a new leader reports 0.
+    /// here on must be treated as data. Below format level 2 meta does not store it, so a new leader reports 0.
     pub gaps_end: u64,
     /// The access time. Reads do not change it.
     pub accessed: Timestamp,

@@ -3,6 +3,7 @@
 //! A *quota* is the operator's choice, and exceeding it is `EDQUOT`. *Capacity* is what the meta servers and their
 //! store can carry, and exceeding it is `ENOSPC`.
 
+use catena_types::FormatLevel;
 use serde::{Deserialize, Serialize};
 
 /// From this share of a limit on, the operator is warned.
@@ -56,6 +57,9 @@ pub struct Usage {
     /// The volume was restored from a backup, and keeps the chunks that the backup does not name until the operator
     /// finishes the restore.
     pub is_restoring: bool,
+    /// The format level that the volume uses. It follows the cluster's within seconds.
+    #[serde(default)]
+    pub format_level: FormatLevel,
 }
 
 impl Usage {

@@ -8,6 +8,7 @@ mod repair;
 mod restarts;
 mod restores;
 mod stragglers;
+mod upgrades;
 
 use std::time::Duration;
 

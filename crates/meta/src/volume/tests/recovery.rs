@@ -257,3 +257,32 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
     rig.rejoin(A, vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }]);
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));
 }
+
+#[test]
+fn gaps_are_stored_only_from_format_level_2_on() {
+    let mut rig = Rig::new();
+    let [lost, kept, shortened, removed] = ["a", "b", "c", "d"].map(|name| rig.make(ROOT, name, Kind::File));
+    let fail_over = |rig: &mut Rig| {
+        rig.fail_over();
+        [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    };
+    rig.call(A, truncate(lost, 100)).unwrap();
+    assert_eq!(rig.stat(lost).gaps_end, 100);
+    assert!(rig.store.load().tree().gap_ends.is_empty());
+    fail_over(&mut rig);
+
+    rig.call(A, truncate(kept, 200)).unwrap();
+    rig.volume.raise_format_level(catena_types::FormatLevel(2));
+    for (inode, size) in [(shortened, 300), (shortened, 30), (removed, 400)] {
+        rig.call(A, truncate(inode, size)).unwrap();
+    }
+    rig.call(A, unlink("d")).unwrap();
+    fail_over(&mut rig);
+    rig.pass(2 * LEASE_EXPIRES_AFTER);
+    assert_eq!([lost, kept, shortened].map(|inode| rig.stat(inode).gaps_end), [0, 200, 30]);
+
+    let (mut rewrite, mut copy) = (crate::tree::Rewrite::default(), crate::tree::Tree::default());
+    rewrite.step(&rig.volume.tree).into_iter().for_each(|change| copy.apply(change));
+    assert_eq!(copy.format_level, rig.volume.tree.format_level);
+    assert_eq!(copy.gap_ends, [(kept, 200), (shortened, 30)].into());
+}
