@@ -70,5 +70,5 @@ Both figures grow as the drives or the link get slower: 32 MiB takes a second at
   The holder of a lock that had gone to another host could therefore still resize the file. That was also possible without a restart, after a partition.
 - **A guest could have stalled a failover for ever**, by passing its session from one ID to the next and never sending claims. We saw that while designing, and meta refuses such a takeover once the claims are overdue.
 
-`SEEDS=30000 cargo test -p catena-meta clients_restart` fails on one seed, 23295, in a step that involves no restart. The simulated client abandons a file and then accepts a late grant
-of the same ownership. The real client ignores such a grant (`ended_epoch` in `client/src/inode.rs`). The simulated client has not been corrected yet.
+`SEEDS=30000 cargo test -p catena-meta clients_restart` failed on one seed, 23295, in a step that involves no restart. The simulated client abandoned a file and then accepted a late grant
+of the same ownership. The real client ignores such a grant (`ended_epoch` in `client/src/inode.rs`). The simulated client now does too, and the checks are unchanged.

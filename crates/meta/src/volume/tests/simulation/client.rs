@@ -419,6 +419,10 @@ impl Client {
         known.names.take_if(|_| names);
         known.held &= !forget;
         if mode {
+            // The real client never returns to an ownership that has ended, however it ended.
+            if matches!(known.mode, LeaseMode::Owned(_)) {
+                known.given_up = known.mode;
+            }
             (known.mode, known.cached, known.recalled) = (LeaseMode::None, None, false);
             self.ranges.lose(inode);
         }
