@@ -209,6 +209,11 @@ pub struct Timeline {
     /// Each lasts until the next begins, and the last until the crash.
     pub episodes: Vec<Episode>,
     pub hits: Vec<Hit>,
+    #[serde(default)]
+    pub process_crashes: Vec<ProcessCrash>,
+    /// How many upgrades of a mount ran without a crash. They excuse nothing, so their times do not matter.
+    #[serde(default)]
+    pub upgrades: usize,
     /// When everything was killed.
     pub crash: Time,
     /// Every action, for people.
@@ -238,6 +243,14 @@ pub struct Hit {
     pub until: Time,
     /// While it is being replaced, its paths lead to the empty directory beneath it.
     pub killed: bool,
+}
+
+/// The time from the SIGKILL of a mount's serving process until its exit. This is not a [`Hit`], and excuses much less.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProcessCrash {
+    pub host: u16,
+    pub from: Time,
+    pub until: Time,
 }
 
 impl Call {
@@ -300,6 +313,11 @@ impl History {
         call.handle.and_then(|handle| self.call(handle)).unwrap_or(call).start
     }
 
+    /// How the call's descriptor was opened.
+    pub fn mode(&self, call: &Call) -> Option<Mode> {
+        if let Request::Open(mode) = self.call(call.handle?)?.request { Some(mode) } else { None }
+    }
+
     pub fn is_audit(&self, call: &Call) -> bool {
         call.id >= FIRST_AUDIT_ID
     }
@@ -328,6 +346,15 @@ impl Timeline {
 
     pub fn hits_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
         self.hits.iter().filter(move |hit| hit.host == host && hit.from <= until && from <= hit.until)
+    }
+
+    pub fn crashes_of(&self, host: u16) -> impl Iterator<Item = &ProcessCrash> {
+        self.process_crashes.iter().filter(move |crash| crash.host == host)
+    }
+
+    /// Whether the serving process of the call's host crashed while the call was in progress.
+    pub fn crashed_during(&self, call: &Call) -> bool {
+        self.crashes_of(call.host).any(|crash| crash.from <= call.end && call.start <= crash.until)
     }
 
     pub fn origin(&self) -> Time {

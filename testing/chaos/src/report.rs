@@ -25,6 +25,8 @@ pub struct Report {
     /// The longest wait that no limit applied to, and the faults that it overlapped.
     #[serde(skip)]
     longest_unjudged: (Time, Vec<String>),
+    process_crashes: usize,
+    upgrades: usize,
     rounds: usize,
     pub violations: usize,
 }
@@ -54,6 +56,8 @@ impl Report {
         {
             self.longest_unjudged = (wait, story(&[call], &history.timeline));
         }
+        self.process_crashes += history.timeline.process_crashes.len();
+        self.upgrades += history.timeline.upgrades;
         self.rounds += 1;
         self.violations += violations.len() + mishaps.len();
         let mishaps = mishaps.iter().map(|mishap| format!("VIOLATION: {mishap}\n"));
@@ -79,9 +83,18 @@ impl fmt::Display for Report {
         }
         let each: Vec<_> = self.answered.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;
-        writeln!(out, "Calls that failed: {} (allowed only on a host that was hit)", self.excused_errors)?;
+        writeln!(
+            out,
+            "Calls that failed: {} (allowed only on a host that was hit or crashed)",
+            self.excused_errors
+        )?;
         let faults: usize = self.stalls.values().map(|stats| stats.faults).sum();
         writeln!(out, "Faults: {faults}; crashes of everything: {}", self.rounds)?;
+        writeln!(
+            out,
+            "Crashes of a serving process: {}; upgrades of a mount: {}",
+            self.process_crashes, self.upgrades
+        )?;
         write!(out, "Violations: {}", self.violations)
     }
 }

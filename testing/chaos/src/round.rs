@@ -14,7 +14,7 @@ use crate::check::stalls::HANG;
 use crate::faults::FAILOVER;
 use crate::helper::Helper;
 use crate::history::{self, NEVER, Timeline, now};
-use crate::recorder::{READY_FILE, SCRIPT_FILE, Script};
+use crate::recorder::{READY_FILE, Reader, SCRIPT_FILE, Script};
 use crate::workloads;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -62,9 +62,10 @@ impl Round<'_> {
         stage.timeline().calm();
         // Even a round that went wrong is audited: the check needs it, and it may show what else is broken.
         let mut recorder = self.recorder("recorder", &[])?;
-        let tormented = self.torment(stage, &mut recorder);
+        let mut readers = Vec::new();
+        let tormented = self.torment(stage, &mut recorder, &mut readers);
         let crashed = stage.crash();
-        drop(recorder);
+        drop((recorder, readers));
         let audited = crashed
             .and_then(|()| stage.restart())
             .and_then(|()| self.recorder("audit", &["--audit"])?.finish());
@@ -83,8 +84,16 @@ impl Round<'_> {
         Helper::spawn("rm", command, self.directory)?.finish()
     }
 
-    fn torment(&self, stage: &mut impl Stage, recorder: &mut Helper) -> Result<()> {
+    fn torment(
+        &self,
+        stage: &mut impl Stage,
+        recorder: &mut Helper,
+        readers: &mut Vec<Helper>,
+    ) -> Result<()> {
         recorder.await_sign(|_| self.directory.join(READY_FILE).exists())?;
+        for reader in Reader::all(&self.script) {
+            readers.push(reader.spawn(self.directory)?);
+        }
         let job = (self.gibps > 0.0).then(|| self.main_job()).transpose()?;
         stage.torment(self.length)?;
         let calm = now();
@@ -95,7 +104,7 @@ impl Round<'_> {
             let calls = history::load_calls(&self.directory.join(history::CALLS_FILE))?;
             Ok(calls.iter().all(|call| call.start > calm || call.end != NEVER))
         })?;
-        recorder.check_running().and(job)
+        readers.iter_mut().chain([recorder]).try_for_each(Helper::check_running).and(job)
     }
 
     fn recorder(&self, name: &str, flags: &[&str]) -> Result<Helper> {

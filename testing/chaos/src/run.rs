@@ -109,7 +109,7 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
         fs::create_dir_all(&directory)?;
         let python_hosts =
             PythonHosts::start(config.load.python.as_deref(), contact(lab), &directory, lab.plan().mounts)?;
-        round.play(&mut Injector::new(lab, menu, random, python_hosts))?;
+        round.play(&mut Injector::new(lab, binary, menu, random, python_hosts))?;
         let findings = report.add(&History::load(&directory)?, &round.script.chosen(), config.ignore_stalls);
         let tell = |text: &str| if config.json { eprint!("{text}") } else { print!("{text}") };
         tell(&findings);

@@ -63,6 +63,13 @@ enum Command {
         #[arg(long)]
         audit: bool,
     },
+    /// A process that keeps files open on one mount during a round of chaos
+    #[command(hide = true)]
+    Read {
+        round: PathBuf,
+        #[command(flatten)]
+        reader: catena_chaos::Reader,
+    },
 }
 
 fn main() -> ExitCode {
@@ -86,6 +93,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
         Command::Hosts => catena_fleet::serve_hosts(),
         Command::Mapper => Ok(catena_harness::mapping::serve_mappings()?),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),
+        Command::Read { round, reader } => reader.run(&round),
     }
 }
 

@@ -14,9 +14,16 @@ fn chaos(mounts: u16, etcd: bool, flags: &str) {
 }
 
 fn chaos_on(options: Options, flags: &str) {
+    chaos_in(&lab(options), flags);
+}
+
+fn lab(options: Options) -> ScratchLab {
     // So small a cache that reads keep meeting the faults of the drives.
     let options = Options { servers: Some(4), drives: Some(1), cache_mib: Some(1), ..options };
-    let lab = ScratchLab::up(Path::new(CATENA_TEST).with_file_name("catena"), &options).unwrap();
+    ScratchLab::up(Path::new(CATENA_TEST).with_file_name("catena"), &options).unwrap()
+}
+
+fn chaos_in(lab: &ScratchLab, flags: &str) {
     let mut command = Command::new(CATENA_TEST);
     command.args(["chaos", "--seed=1", "--ignore-stalls"]).arg(lab.directory().root()).args(flags.split(' '));
     let output = command.output().unwrap();
@@ -55,7 +62,12 @@ fn killing_the_meta_leader_gives_no_error_and_no_stale_answer() {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    chaos(4, true, "--seconds=25 --gibps=0.02 --no-partial");
+    // Two runs, because one short run could draw all its faults from either list.
+    let of_nodes = "kill,pause,cut,mute,split,wipe,rewind,flip,slow,chase,outage,rollback,\
+                    machine-kill,machine-pause,machine-cut";
+    let lab = lab(Options { mounts: Some(4), etcd: true, ..Options::default() });
+    chaos_in(&lab, &format!("--seconds=25 --gibps=0.02 --faults={of_nodes}"));
+    chaos_in(&lab, "--seconds=8 --gibps=0 --faults=crash,upgrade");
 }
 
 #[test]

@@ -1,16 +1,20 @@
 //! Checks errors. No error may reach an application unless its own host was hit, or the error reports writes
-//! that were dropped then. A failed write-back must keep being reported.
+//! that were dropped then, or [`Crashes`] excuses it. A failed write-back must keep being reported.
 
 use std::collections::HashMap;
 
 use super::Violation;
+use super::crashes::Crashes;
 use crate::history::{Call, Flush, History, Reply, Request};
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
 const HOST_LOST: [i32; 3] = [libc::EIO, libc::ENOTCONN, libc::ECONNABORTED];
 
 pub fn check(history: &History) -> Vec<Violation> {
-    let unexcused = history.calls.iter().filter(|call| !is_excused(history, call));
+    let crashes = Crashes::new(history);
+    let failed =
+        history.calls.iter().filter(|call| matches!(call.reply, Reply::Failed(_) | Reply::ShortWrite(_)));
+    let unexcused = failed.filter(|call| !crashes.excuse(call) && !is_excused(history, call));
     let errors = unexcused.map(|call| Violation::new("an error reached an application", [call]));
     errors.chain(forgotten_failures(history)).collect()
 }
@@ -54,13 +58,12 @@ fn may_be_dropped(history: &History, call: &Call) -> bool {
     history.may_be_lost(call) || (changes_contents(call) && !call.answered())
 }
 
-fn changes_contents(call: &Call) -> bool {
+pub(super) fn changes_contents(call: &Call) -> bool {
     call.writes() || matches!(call.request, Request::Truncate { .. })
 }
 
-fn is_sync(history: &History, call: &Call) -> bool {
-    let open = call.handle.and_then(|handle| history.call(handle)).map(|open| &open.request);
-    let is_synchronous = matches!(open, Some(Request::Open(mode)) if mode.flush != Flush::OnRequest);
+pub(super) fn is_sync(history: &History, call: &Call) -> bool {
+    let is_synchronous = history.mode(call).is_some_and(|mode| mode.flush != Flush::OnRequest);
     matches!(call.request, Request::Sync { .. }) || (call.writes() && is_synchronous)
 }
 

@@ -3,6 +3,7 @@
 //! Each workload checks its own answers, mostly by reducing them to a [`register`] or a [`sequence`].
 //! [`errors`] and [`stalls`] are judged alike for all.
 
+mod crashes;
 pub mod errors;
 pub mod register;
 pub mod sequence;

@@ -1,13 +1,17 @@
 //! Histories written by hand, to show that each check can fail. Calls follow one another unless changed.
 
 use super::Violation;
-use crate::history::{Call, FIRST_AUDIT_ID, History, Hit, Mode, NEVER, Reply, Request, Run, Stamp, Timeline};
+use crate::history::{
+    Access, Call, FIRST_AUDIT_ID, History, Hit, Mode, NEVER, ProcessCrash, Reply, Request, Run, Stamp,
+    Timeline,
+};
 
 #[derive(Clone, Default)]
 /// A history under construction.
 pub struct Sketch {
     calls: Vec<Call>,
     hits: Vec<(u16, u64)>,
+    process_crashes: Vec<ProcessCrash>,
     clock: u64,
     audits: bool,
 }
@@ -22,6 +26,11 @@ impl Sketch {
 
     pub fn open(&mut self, host: u16, path: &str) -> u64 {
         self.call(host, path, Request::Open(Mode::default()), Reply::Done).id
+    }
+
+    pub fn open_to_write(&mut self, host: u16, path: &str) -> u64 {
+        self.call(host, path, Request::Open(Mode { access: Access::Update, ..Mode::default() }), Reply::Done)
+            .id
     }
 
     pub fn through(&mut self, handle: u64, request: Request, reply: Reply) -> &mut Call {
@@ -45,6 +54,11 @@ impl Sketch {
         self.hits.push((host, self.clock));
     }
 
+    pub fn crash_process(&mut self, host: u16) {
+        self.clock += 10;
+        self.process_crashes.push(ProcessCrash { host, from: self.clock, until: self.clock + 5 });
+    }
+
     /// Later calls are the audit's.
     pub fn crash(&mut self) {
         (0..3).for_each(|host| self.hit(host));
@@ -53,7 +67,11 @@ impl Sketch {
 
     pub fn history(&self) -> History {
         let hits = self.hits.iter().map(|&(host, from)| Hit { host, from, until: from + 5, killed: false });
-        History::new(self.calls.clone(), Timeline { hits: hits.collect(), ..Timeline::default() })
+        let process_crashes = self.process_crashes.clone();
+        History::new(
+            self.calls.clone(),
+            Timeline { hits: hits.collect(), process_crashes, ..Timeline::default() },
+        )
     }
 
     /// What the first violation says, or nothing.

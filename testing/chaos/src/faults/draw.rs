@@ -29,10 +29,12 @@ impl Menu {
     fn of(counts: Vec<(Kind, u16)>, actions: &[Action], kinds: &[Kind], max_at_once: usize) -> Self {
         let actions = if actions.is_empty() { Action::value_variants() } else { actions };
         let mut choices = Vec::new();
+        let can_fail_over = counts.iter().any(|&(kind, count)| kind == Kind::Meta && has_spare(kind, count));
         for &(kind, count) in counts.iter().filter(|(kind, _)| kinds.is_empty() || kinds.contains(kind)) {
             let enough = has_spare(kind, count);
             let fitting =
                 actions.iter().filter(|action| enough && max_at_once > 0 && applies(**action, kind));
+            let fitting = fitting.filter(|action| **action != Action::CrashInFailover || can_fail_over);
             choices.extend(fitting.map(|action| (*action, kind)));
         }
         Self { choices, counts, max_at_once }
@@ -91,6 +93,7 @@ impl Menu {
         // lease.
         let length_ms = match random.random_range(0..10) {
             _ if action.is_partial() => 12_000..14_000,
+            _ if action.replaces_process() => 3_000..6_000,
             0..2 => 100..2_500,
             2..9 if kind != Kind::Mount => 4_000..6_000,
             2..4 => 4_000..10_000,
@@ -98,7 +101,11 @@ impl Menu {
         };
         let delay = Duration::from_millis(if first { 0 } else { random.random_range(0..3_000) });
         let length = Duration::from_millis(random.random_range(length_ms));
-        let roommates = if action.hits_machine() { self.roommates(random) } else { Vec::new() };
+        let roommates = match action {
+            Action::CrashInFailover => vec![Kind::Meta.node(0)],
+            _ if action.hits_machine() => self.roommates(random),
+            _ => Vec::new(),
+        };
         Some(Fault { action, node, neighbour, roommates, delay, length, seed: random.random() })
     }
 
@@ -175,6 +182,7 @@ fn applies(action: Action, kind: Kind) -> bool {
         Action::MachineKill | Action::MachinePause | Action::MachineCut => kind == Kind::Storage,
         Action::Chase | Action::Strand => matches!(kind, Kind::Manager | Kind::Meta),
         Action::Outage => kind == Kind::Meta,
+        Action::Crash | Action::CrashInFailover | Action::Upgrade => kind == Kind::Mount,
         Action::LossyLink | Action::SlowLink | Action::Sever => kind == Kind::Storage,
         Action::HungDrive | Action::HungReplacement | Action::SlowDrive => kind == Kind::Storage,
         Action::MediaErrors | Action::FullDrive | Action::DeadAtBoot => kind == Kind::Storage,
@@ -186,7 +194,8 @@ fn applies(action: Action, kind: Kind) -> bool {
 /// A write is acknowledged by two servers at least, so one may always lose its disks. Two may only if nothing
 /// else can have put the third out of the chain. A server with flipped bits must not be the only one to ask.
 /// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit. A
-/// partial failure overlaps with nothing but a dead server, which [`Menu::episode`] adds itself.
+/// partial failure overlaps with nothing but a dead server, which [`Menu::episode`] adds itself. The only two
+/// faults that one node can have at once are a mount's crash and its partition.
 fn is_survivable(faults: &[Fault]) -> bool {
     let touching = |kind: Kind| {
         let touches =
@@ -198,14 +207,18 @@ fn is_survivable(faults: &[Fault]) -> bool {
     };
     let destroyed =
         faults.iter().filter(|fault| fault.node.kind == Kind::Storage && fault.action.destroys()).count();
-    let distinct = faults
-        .iter()
-        .enumerate()
-        .all(|(index, fault)| faults[..index].iter().all(|it| it.node != fault.node));
+    let can_share = |one: &Fault, other: &Fault| {
+        one.action == Action::Crash && matches!(other.action, Action::Cut | Action::Mute | Action::Split)
+    };
+    let distinct = faults.iter().enumerate().all(|(index, fault)| {
+        faults[..index].iter().all(|it| it.node != fault.node || can_share(it, fault) || can_share(fault, it))
+    });
     let on_servers = faults.iter().filter(|fault| fault.node.kind != Kind::Mount).count();
     distinct
         && faults.iter().all(|fault| !fault.action.is_partial())
         && (on_servers == 1 || faults.iter().all(|fault| !fault.action.spreads()))
+        && (on_servers == 0 || !has(Action::CrashInFailover, Kind::Mount))
+        && faults.iter().filter(|fault| fault.action == Action::CrashInFailover).count() <= 1
         && (destroyed <= 1 || (destroyed == 2 && faults.len() == 2))
         && (!has(Action::Flip, Kind::Storage) || touching(Kind::Storage) == 1)
         && (!has(Action::Wipe, Kind::Etcd) || touching(Kind::Etcd) == 1)

@@ -1,6 +1,6 @@
 //! Carrying out episodes, and keeping the timeline of what was done.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{JoinHandle, sleep};
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
+use super::replace::Series;
 use super::{Action, CLIENT_LEASE, FAILOVER, Fault, Menu, disks};
 use crate::Random;
 use crate::history::{SECOND, Time, Timeline, now};
@@ -24,11 +25,15 @@ const RECONNECTING: Time = FAILOVER;
 /// Injects episodes of faults into a lab, and records them in a timeline.
 pub struct Injector<'a> {
     pub(super) lab: &'a Arc<Lab>,
+    /// What a mount is upgraded to.
+    binary: &'a Path,
     menu: &'a Menu,
     random: Random,
     python_hosts: PythonHosts,
     /// Nodes on their way up. Each thread gives the time at which its node got there.
     starting: Vec<(Node, JoinHandle<Result<Time>>)>,
+    /// Crashes and upgrades of mounts that are in progress.
+    replacing: Vec<JoinHandle<(Series, Result<()>)>>,
     pub(super) timeline: Timeline,
 }
 
@@ -71,8 +76,23 @@ impl Stage for Injector<'_> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(lab: &'a Arc<Lab>, menu: &'a Menu, random: Random, python_hosts: PythonHosts) -> Self {
-        Self { lab, menu, random, python_hosts, starting: Vec::new(), timeline: Timeline::default() }
+    pub fn new(
+        lab: &'a Arc<Lab>,
+        binary: &'a Path,
+        menu: &'a Menu,
+        random: Random,
+        python_hosts: PythonHosts,
+    ) -> Self {
+        Self {
+            lab,
+            binary,
+            menu,
+            random,
+            python_hosts,
+            starting: Vec::new(),
+            replacing: Vec::new(),
+            timeline: Timeline::default(),
+        }
     }
 
     /// Returns once the faults are over and the cluster is fully replicated.
@@ -106,7 +126,7 @@ impl<'a> Injector<'a> {
             let outcome = if begins { self.inflict(fault) } else { self.relieve(fault) };
             outcome.with_context(|| format!("in the fault '{}' on {}", fault.kind(), fault.node))
         });
-        played.and(self.await_starts())?;
+        played.and(self.await_starts()).and(self.await_replacements())?;
         self.recover(&faults, started)
     }
 
@@ -126,7 +146,7 @@ impl<'a> Injector<'a> {
         };
         let roommates: String = fault.roommates.iter().map(|roommate| format!(" {roommate}")).collect();
         self.note(format!("{} {node}{roommates}{neighbour} for {:.1?}", fault.action.name(), fault.length));
-        if node.kind == Kind::Mount {
+        if node.kind == Kind::Mount && !fault.action.replaces_process() {
             self.timeline.begin_hit(node.index, fault.action == Action::Kill);
             self.hit_python_host(fault)?;
         }
@@ -145,6 +165,7 @@ impl<'a> Injector<'a> {
             Action::Outage | Action::MachineKill => self.kill_together(&self.victims(fault)),
             Action::MachinePause => lab.fail_together(&self.victims(fault), true),
             Action::MachineCut => lab.cut_together(&self.victims(fault)),
+            Action::Crash | Action::CrashInFailover | Action::Upgrade => self.begin_replacements(fault),
             Action::Slow => {
                 let mibps = [0, 2, 10, 30].choose(&mut random).copied();
                 lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
@@ -177,6 +198,11 @@ impl<'a> Injector<'a> {
                 cuts(fault, lab).iter().try_for_each(|cut| lab.heal(node, cut.from))?
             }
             Action::Rewind => {}
+            // The host was never hit, unless by another fault, which this must not end.
+            Action::Crash | Action::CrashInFailover | Action::Upgrade => {
+                fault.roommates.iter().for_each(|&leader| self.start(leader));
+                return Ok(());
+            }
             // Damage that nobody has come across yet would add up with that of later episodes.
             Action::Flip => lab.wipe(node).and_then(|()| lab.start(node))?,
             Action::Slow => (0..lab.plan().drives).try_for_each(|drive| lab.slow(node, drive, None))?,
@@ -255,6 +281,29 @@ impl<'a> Injector<'a> {
             outcome = outcome.and(up.map(|time| self.end_hit(node, time + RECONNECTING)));
         }
         outcome.context("a node does not come back")
+    }
+
+    fn begin_replacements(&mut self, fault: &Fault) -> Result<()> {
+        self.kill_together(&fault.roommates)?;
+        let (mut series, fault) = (Series::new(self.lab.clone(), self.binary.into(), fault), fault.clone());
+        self.replacing.push(std::thread::spawn(move || {
+            let outcome = series.play(&fault).with_context(|| format!("in the fault '{}'", fault.kind()));
+            (series, outcome)
+        }));
+        Ok(())
+    }
+
+    fn await_replacements(&mut self) -> Result<()> {
+        let mut outcome = Ok(());
+        for thread in std::mem::take(&mut self.replacing) {
+            let (series, played) = thread.join().expect("replacing a process does not panic");
+            self.timeline.process_crashes.extend(series.crashes);
+            self.timeline.upgrades += series.upgrades;
+            self.timeline.notes.extend(series.notes);
+            outcome = outcome.and(played);
+        }
+        self.timeline.notes.sort();
+        outcome
     }
 
     fn flip(&mut self, server: Node, random: &mut Random) -> Result<()> {

@@ -8,6 +8,7 @@ mod disks;
 mod draw;
 mod inject;
 mod partial;
+mod replace;
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::history::{SECOND, Time};
 pub const FAILOVER: Time = 3 * SECOND;
 /// The longest stall that a partial failure may cause, also beside a dead server.
 pub const PARTIAL_FAILOVER: Time = 6 * SECOND;
+/// The longest stall that a planned upgrade of a mount may cause.
+pub const UPGRADE: Time = SECOND;
 /// How soon the status must name the part that has partly failed.
 pub const NAMING: Time = 10 * SECOND;
 /// How much longer a call may wait for what a dead client holds.
@@ -59,6 +62,12 @@ pub enum Action {
     MachinePause,
     /// Cut such a machine off, while its own nodes still reach each other
     MachineCut,
+    /// Kill a mount's serving process a few times: alone, twice in quick succession, or during an upgrade
+    Crash,
+    /// Kill the leading meta server, and then a mount's serving process within two seconds
+    CrashInFailover,
+    /// Upgrade a mount in place a few times
+    Upgrade,
     /// Cut a leader off from some or all of its users, while it still reaches etcd
     Strand,
     /// Drop 30% of a server's packets
@@ -88,7 +97,7 @@ pub struct Fault {
     /// Managers, metas and etcd members are counted from whichever leads when the episode starts.
     pub node: Node,
     pub neighbour: Option<Node>,
-    /// The other nodes on its machine, counted in the same way.
+    /// The other nodes that fail with it, counted in the same way.
     pub roommates: Vec<Node>,
     /// From the start of the episode.
     pub delay: Duration,
@@ -114,6 +123,11 @@ impl Action {
     /// Whether it hits servers beside its own.
     fn spreads(self) -> bool {
         matches!(self, Self::Chase | Self::Outage | Self::Rollback) || self.hits_machine()
+    }
+
+    /// Whether it replaces a mount's serving process, and leaves the host running.
+    fn replaces_process(self) -> bool {
+        matches!(self, Self::Crash | Self::CrashInFailover | Self::Upgrade)
     }
 
     fn hits_machine(self) -> bool {
@@ -148,6 +162,8 @@ impl Fault {
         match (self.action, self.node.kind) {
             (Action::Slow | Action::Flip, _) => None,
             (action, _) if action.spreads() && !action.hits_machine() => None,
+            (Action::Crash | Action::CrashInFailover, _) => Some(FAILOVER),
+            (Action::Upgrade, _) => Some(UPGRADE),
             _ if self.splits_mount_from_storage() => Some(PARTIAL_FAILOVER),
             (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),
             _ => Some(FAILOVER),

@@ -7,6 +7,7 @@ mod calls;
 mod host;
 mod mounted;
 mod package;
+mod reader;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -26,6 +27,7 @@ pub use self::calls::{File, LockStyle};
 use self::host::Host;
 use self::mounted::Mounted;
 use self::package::Package;
+pub use self::reader::Reader;
 use crate::Random;
 use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
 use crate::pattern::Pattern;
@@ -99,6 +101,8 @@ pub struct Recorder {
     hosts: BTreeMap<u16, Box<dyn Host>>,
     log: fs::File,
     next_id: AtomicU64,
+    /// For a reader, the call that entered its directory. Calls by path go through that directory, as through a descriptor.
+    working_directory: Option<u64>,
 }
 
 /// Records a round's workloads until killed, or else its audit. Ends with its standard input.
@@ -111,7 +115,8 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
     };
     let log = fs::File::options().create(true).append(true).open(round.join(name))?;
     let hosts = script.hosts(round, audit)?;
-    let recorder: &Recorder = Box::leak(Box::new(Recorder { script, hosts, log, next_id: first_id.into() }));
+    let recorder = Recorder { script, hosts, log, next_id: first_id.into(), working_directory: None };
+    let recorder: &Recorder = Box::leak(Box::new(recorder));
     let chosen = recorder.script.chosen().into_iter();
     if audit {
         let calls = history::load_calls(&round.join(history::CALLS_FILE))?;
@@ -144,6 +149,10 @@ fn end_with_conductor() {
 }
 
 impl Recorder {
+    pub fn script(&self) -> &Script {
+        &self.script
+    }
+
     pub fn hosts(&self) -> Vec<u16> {
         self.hosts.keys().copied().collect()
     }
@@ -197,7 +206,7 @@ impl Recorder {
     }
 
     fn begin(&self, host: u16, path: &str, handle: Option<u64>, request: Request) -> Begun<'_> {
-        let (id, path) = (self.stamp(), path.into());
+        let (id, path, handle) = (self.stamp(), path.into(), handle.or(self.working_directory));
         let call = Call { id, host, path, handle, request, start: now(), end: NEVER, reply: Reply::Silent };
         self.write(&Entry::Began(call));
         Begun { recorder: self, id }

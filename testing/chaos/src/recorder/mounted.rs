@@ -37,16 +37,17 @@ impl Opened {
     }
 
     /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
+    /// A kept mapping is read only within a file of fixed size, so its failure is an error: a program would get `SIGBUS`.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
         let Some(mapping) = &self.mapping else { return Ok(None) };
-        let mut length = bytes.len();
-        if self.mode.mapped == Mapped::Reopened {
-            let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
-            let size = fs::fstat(fs::open(path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64;
-            length = length.min(size.saturating_sub(offset) as usize);
+        if self.mode.mapped == Mapped::Kept {
+            return mapping.load(offset, bytes).map(|()| Some(bytes.len())).map_err(|error| errno(&error));
         }
+        let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
+        let size = fs::fstat(fs::open(path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64;
+        let length = bytes.len().min(size.saturating_sub(offset) as usize);
         let is_loaded = mapping.load(offset, &mut bytes[..length]).is_ok();
-        let may_be_past_end = self.mode.mapped == Mapped::Reopened && bytes[..length].ends_with(&[0; 8]);
+        let may_be_past_end = bytes[..length].ends_with(&[0; 8]);
         Ok((is_loaded && !may_be_past_end).then_some(length))
     }
 }

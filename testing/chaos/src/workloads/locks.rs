@@ -1,12 +1,15 @@
 //! Every mount takes `flock` and `fcntl` locks on the same files. An exclusive holder is always alone.
 //!
-//! A lock is held from when it is granted until its release is asked for, or its host is hit.
+//! A lock is held from when it is granted until its release is asked for, or its host is hit. A crash of the serving
+//! process must not release it. Each holder reads the file before it releases the lock, and if that read succeeds, the
+//! lock was held until then, whatever happened to its host.
 
 use rand::RngExt;
 
 use super::{Workload, plain};
 use crate::check::{Violation, each_path, group_by};
 use crate::history::{Access, Call, History, NEVER, Reply, Request, Time};
+use crate::pattern::WORD;
 use crate::recorder::{LockStyle, Outcome, Recorder, rest};
 
 pub const WORKLOAD: Workload = Workload { name: "locks", start, audit, check };
@@ -23,6 +26,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
                     // Now and then for longer than a failover takes.
                     let longest = if random.random_bool(0.01) { 4000 } else { 30 };
                     rest(random, 0..longest);
+                    file.read(0, WORD)?;
                     if random.random_bool(0.1) {
                         return file.close();
                     }
@@ -66,17 +70,19 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
     })
 }
 
-/// `calls` are those of one descriptor, whose next call after a lock always releases it.
+/// `calls` are those of one descriptor, whose next call after a lock and its read always releases it.
 fn holds<'a>(history: &History, calls: &[&'a Call]) -> Vec<Hold<'a>> {
     let hold = |(index, &lock): (usize, &&'a Call)| {
         let (Request::Lock { shared, .. }, Reply::Done) = (&lock.request, &lock.reply) else { return None };
-        let release = calls.get(index + 1).copied();
+        let read = calls.get(index + 1).filter(|call| matches!(call.request, Request::Read { .. }));
+        let release = calls.get(index + 1 + usize::from(read.is_some())).copied();
+        let proven = read.filter(|read| read.answered()).map_or(0, |read| read.start);
         let released = release.map_or(NEVER, |release| release.start);
         let hits = history.timeline.hits_during(lock.host, lock.start, released);
         Some(Hold {
             lock,
             release,
-            until: hits.map(|hit| hit.from).fold(released, Time::min),
+            until: hits.map(|hit| hit.from).fold(released, Time::min).max(proven),
             shared: *shared,
         })
     };
@@ -100,6 +106,15 @@ mod tests {
         assert_ne!(verdict(&sketch, false), "");
         assert_ne!(verdict(&sketch.then(|it| it.hit(2)), false), "");
         assert_eq!(verdict(&sketch.then(|it| it.hit(0)), false), "");
+        assert_ne!(verdict(&sketch.then(|it| it.crash_process(0)), false), "");
+        let taken = sketch.then(|it| it.hit(0)).and(1, "file", lock(false), Reply::Done);
+        let reading = |reply| {
+            taken
+                .then(|it| _ = it.through(file, Request::Read { offset: 0, length: WORD }, reply))
+                .verdict(check)
+        };
+        assert_eq!(reading(Reply::Failed(libc::EIO)), "");
+        assert_ne!(reading(Reply::Runs(Vec::new())), "");
         assert_eq!(verdict(&sketch.then(|it| _ = it.through(file, Request::Unlock, Reply::Done)), false), "");
     }
 }

@@ -4,9 +4,11 @@
 mod append;
 mod checkpoint;
 mod claims;
+pub mod kept;
 mod locks;
 mod mappings;
 mod modes;
+mod moves;
 mod names;
 mod overwrite;
 mod resize;
@@ -29,7 +31,7 @@ pub struct Workload {
     pub check: fn(&History, &[&Call]) -> Vec<Violation>,
 }
 
-pub static ALL: [Workload; 10] = [
+pub static ALL: [Workload; 12] = [
     overwrite::WORKLOAD,
     resize::WORKLOAD,
     names::WORKLOAD,
@@ -40,6 +42,8 @@ pub static ALL: [Workload; 10] = [
     locks::WORKLOAD,
     modes::WORKLOAD,
     mappings::WORKLOAD,
+    moves::WORKLOAD,
+    kept::WORKLOAD,
 ];
 
 /// All of them, if none is named.

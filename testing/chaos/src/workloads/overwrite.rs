@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 
 use super::{Workload, plain};
 use crate::check::{Violation, each_path, register};
-use crate::history::{Access, Call, History, Mode, Reply, Request, SECOND, Stamp, now};
+use crate::history::{Access, Call, History, Mapped, Mode, Reply, Request, SECOND, Stamp, now};
 use crate::recorder::{Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
 
@@ -80,8 +80,11 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
     each_path(calls, |calls| {
         let edges = calls.iter().flat_map(|call| [range(call).start, range(call).end]);
         let edges: BTreeSet<u64> = edges.chain([CHUNK]).collect();
-        let writes: HashMap<Stamp, &Call> =
-            calls.iter().filter_map(|call| Some((stamp(call)?, *call))).collect();
+        let interrupted = calls.iter().filter(|call| was_interrupted(history, call));
+        let interrupted =
+            Vec::from_iter(interrupted.map(|&call| Call { reply: Reply::Done, ..call.clone() }));
+        let writes = calls.iter().copied().chain(&interrupted);
+        let writes: HashMap<Stamp, &Call> = writes.filter_map(|call| Some((stamp(call)?, call))).collect();
         let (mut violations, mut reads) = (Vec::new(), Vec::new());
         for read in calls.iter().filter(|call| matches!(call.reply, Reply::Runs(_))) {
             match view(read, &edges).and_then(|view| whole(read, view, &writes)) {
@@ -92,6 +95,16 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         violations.extend(edges.iter().filter_map(|cell| check_cell(history, *cell, &writes, &reads)));
         violations
     })
+}
+
+/// Whether it is a write that failed only because its mount's serving process crashed. Such a write has taken effect
+/// when it returns, or never does, so it cannot replace a later one. A store is left out, as its page outlives the crash.
+fn was_interrupted(history: &History, call: &Call) -> bool {
+    call.writes()
+        && !call.answered()
+        && history.timeline.crashed_during(call)
+        && history.timeline.hits_during(call.host, call.start, call.end).next().is_none()
+        && history.mode(call).is_some_and(|mode| mode.mapped == Mapped::No)
 }
 
 fn view(read: &Call, edges: &BTreeSet<u64>) -> Result<View, Violation> {
@@ -136,8 +149,12 @@ fn check_cell(
         |(stamp, read): &&(Stamp, &Call)| writes.get(stamp).is_some_and(|write| write.host != read.host);
     let published: HashSet<Stamp> = reads.iter().filter(is_foreign).map(|(stamp, _)| *stamp).collect();
     // A write that never left a host which was then lost may as well never have been made.
+    let may_be_lost = |write: &Call| {
+        history.may_be_lost(write)
+            || history.call(write.id).is_some_and(|call| was_interrupted(history, call))
+    };
     let is_void = |stamp: &Stamp| {
-        !published.contains(stamp) && writes.get(stamp).is_some_and(|write| history.may_be_lost(write))
+        !published.contains(stamp) && writes.get(stamp).is_some_and(|write| may_be_lost(write))
     };
     reads.retain(|(stamp, _)| !is_void(stamp));
     let writes = writes.iter().filter(|(stamp, write)| range(write).contains(&cell) && !is_void(stamp));
@@ -198,6 +215,23 @@ mod tests {
         assert!(loses(&sketch, 2).contains("stale"));
         assert!(loses(&sketch.then(|it| it.sync(file)), 0).contains("stale"));
         assert!(loses(&seeing(&sketch, 1, &[(2, 32)]), 0).contains("stale"));
+    }
+
+    #[test]
+    fn a_crash_loses_no_write_silently_and_an_interrupted_write_cannot_land_late() {
+        let (mut sketch, file) = written_once();
+        let unreported = sketch.then(|it| {
+            it.through(file, write(0, 32, 2), Reply::Done);
+            it.crash_process(0);
+            it.sync(file);
+        });
+        assert!(seeing(&unreported.then(Sketch::crash), 1, &[(1, 32)]).verdict(check).contains("stale"));
+        sketch.through(file, write(0, 32, 2), Reply::Failed(libc::EIO)).end += 8;
+        sketch.crash_process(0);
+        assert_eq!(seeing(&sketch, 1, &[(1, 32)]).verdict(check), "");
+        assert_eq!(seeing(&sketch, 1, &[(2, 32)]).verdict(check), "");
+        let rewritten = sketch.and(1, "file", write(0, 32, 3), Reply::Done);
+        assert!(seeing(&rewritten, 2, &[(2, 32)]).verdict(check).contains("stale"));
     }
 
     #[test]
