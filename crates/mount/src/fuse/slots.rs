@@ -58,7 +58,8 @@ impl Slot {
 
     /// The whole request, if serving it a second time can do no harm.
     ///
-    /// `FSYNC` is not repeated: the first attempt may have used up an error that is reported only once.
+    /// The first attempt at an `FSYNC` may have cleared the file's error, but its handle keeps that error, so the second
+    /// attempt reports it too.
     pub fn repeatable_request(&self) -> Option<&[u8]> {
         let header = Request::parse(self.bytes).ok()?.header;
         let changes_nothing = matches!(
@@ -76,7 +77,7 @@ impl Slot {
                 | IOCTL
         );
         let is_idempotent =
-            matches!(header.opcode, OPEN | OPENDIR | FLUSH | RELEASE | RELEASEDIR | SETLK | SETLKW);
+            matches!(header.opcode, OPEN | OPENDIR | FLUSH | FSYNC | RELEASE | RELEASEDIR | SETLK | SETLKW);
         self.bytes.get(..header.length as usize).filter(|_| changes_nothing || is_idempotent)
     }
 }
