@@ -14,17 +14,24 @@ use crate::recorder::{LockStyle, Outcome, Recorder, rest};
 
 pub const WORKLOAD: Workload = Workload { name: "locks", start, audit, check };
 
-const FILES: [(&str, LockStyle); 2] = [("locks/flock", LockStyle::Flock), ("locks/fcntl", LockStyle::Fcntl)];
+/// With whether the mounts that faults can hit always hold the lock for long, so that a fault usually finds it held.
+const FILES: [(&str, LockStyle, bool); 4] = [
+    ("locks/flock", LockStyle::Flock, false),
+    ("locks/fcntl", LockStyle::Fcntl, false),
+    ("locks/long-flock", LockStyle::Flock, true),
+    ("locks/long-fcntl", LockStyle::Fcntl, true),
+];
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    for (host, (path, style)) in recorder.mounts().flat_map(|host| FILES.map(|file| (host, file))) {
+    for (host, (path, style, is_long)) in recorder.mounts().flat_map(|host| FILES.map(|file| (host, file))) {
+        let usual_ms = if is_long && !recorder.spared().contains(&host) { 1500 } else { 30 };
         recorder.spawn(move |random| {
             let file = recorder.open(host, path, plain(Access::Create))?;
             loop {
                 rest(random, 0..100);
                 if file.lock(style, random.random_bool(0.3), random.random())? == Reply::Done {
                     // Now and then for longer than a failover takes.
-                    let longest = if random.random_bool(0.01) { 4000 } else { 30 };
+                    let longest = if random.random_bool(0.01) { 4000 } else { usual_ms };
                     rest(random, 0..longest);
                     file.read(0, WORD)?;
                     if random.random_bool(0.1) {
@@ -40,7 +47,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
 
 /// The holders died in the crash, so their locks must come free.
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    FILES.iter().try_for_each(|(path, style)| {
+    FILES.iter().try_for_each(|(path, style, _)| {
         recorder.open(0, path, plain(Access::Update))?.lock(*style, false, true).map(drop)
     })
 }
