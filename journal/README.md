@@ -184,6 +184,7 @@ that earlier entries use. These recur everywhere:
 | [The simulator](simulator.md) | The production protocol under simulated faults that a seed replays |
 | [The lab](lab.md) | A cluster on one machine whose processes can be killed, frozen and partitioned |
 | [Chaos](chaos.md) | Checking every promise at the system call while faults are injected |
+| [Crashing mounts under chaos](crash-testing.md) | Which errors the crash of a serving process may excuse, and what the runs found |
 | [Races](races.md) | Finding rare interleavings in seconds, by delaying single messages |
 | [Fuzzing](fuzzing.md) | Feeding malformed messages and stored records to each component |
 | [Separate machines](separate-machines.md) | Power cuts, long outages, overloaded processors and another kernel |
