@@ -14,11 +14,11 @@ mod locate;
 mod logging;
 mod lost_writes;
 mod mount_helper;
+mod notify;
 mod quota;
 mod remount;
 mod settings;
 mod status;
-mod supervisor;
 mod terminal;
 mod top;
 mod trust;
@@ -140,7 +140,7 @@ fn main() -> ExitCode {
     let Err(error) = run(command, &settings) else { return ExitCode::SUCCESS };
     if !catena_mount::report_to_supervisor(&error) {
         logging.report_failure(&error);
-        supervisor::failed(&error);
+        notify::failed(&error);
     }
     ExitCode::FAILURE
 }
@@ -201,7 +201,7 @@ impl Arguments {
 
 fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
-        Command::Mount(config) => catena_mount::run(config, &settings.text, supervisor::ready),
+        Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
         Command::Status(options) => status::run(&options),
         Command::Top(options) => top::run(&options),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::supervisor;
+use crate::notify;
 
 pub const NAME: &str = "mount.catena";
 /// The exit code by which `mount` reports a failure.
@@ -84,7 +84,7 @@ impl Request {
         let path = private.path().join("notify");
         let socket = UnixDatagram::bind(&path)?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(&self.arguments()?[1..]).env(supervisor::SOCKET_VARIABLE, path).stdin(Stdio::null());
+        command.args(&self.arguments()?[1..]).env(notify::SOCKET_VARIABLE, path).stdin(Stdio::null());
         await_ready(&socket, &mut detach(command.stderr(system_log()))?)
     }
 }
@@ -110,8 +110,8 @@ fn await_ready(socket: &UnixDatagram, daemon: &mut Child) -> Result<()> {
     loop {
         let exit_status = daemon.try_wait()?;
         match socket.recv(&mut buffer).map(|length| String::from_utf8_lossy(&buffer[..length])) {
-            Ok(message) if message == supervisor::READY => return Ok(()),
-            Ok(message) => bail!("{}", message.trim_start_matches(supervisor::STATUS)),
+            Ok(message) if message == notify::READY => return Ok(()),
+            Ok(message) => bail!("{}", message.trim_start_matches(notify::STATUS)),
             Err(_) => exit_status.map_or(Ok(()), |how| {
                 bail!("the mount process ended with {how}; see `journalctl -t catena-mount`")
             })?,

@@ -1,4 +1,4 @@
-//! Tells the process's supervisor (systemd, or `mount -t catena`) whether it started successfully. Both
+//! Tells what started this process (systemd, or `mount -t catena`) whether it started successfully. Both
 //! listen on the socket that `NOTIFY_SOCKET` names.
 
 use std::os::linux::net::SocketAddrExt;
