@@ -127,15 +127,16 @@ impl SavedFile {
 
     /// The files that earlier processes saved, by node.
     pub fn restore_all(records: &Records) -> anyhow::Result<HashMap<u64, Box<Self>>> {
-        let ((count, inherited), now) = (records.inherit_counted::<(u64, KernelFile)>(FILE), Instant::now());
+        let now = Instant::now();
+        let (count, inherited) =
+            records.inherit_many(FILE, |(node, mut state): (u64, KernelFile), saved| {
+                state.sizes.abandon_raises();
+                // The time of the last write is not saved.
+                state.written_at = Some(now);
+                (node, Box::new(Self { state, resizing: None, saved }))
+            })?;
         let mut files = HashMap::with_capacity(count);
-        for found in inherited {
-            let ((node, mut state), saved) = found?;
-            state.sizes.abandon_raises();
-            // The time of the last write is not saved.
-            state.written_at = Some(now);
-            files.insert(node, Box::new(Self { state, resizing: None, saved }));
-        }
+        files.extend(inherited);
         Ok(files)
     }
 

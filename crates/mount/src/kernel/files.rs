@@ -42,8 +42,8 @@ pub struct Files {
 }
 
 impl Files {
-    /// Continues with the files that earlier processes saved, and with their nodes. A million of each take some time
-    /// to restore, so two threads share the work.
+    /// Continues with the files that earlier processes saved, and with their nodes. The two are restored at the same
+    /// time.
     pub fn restore(device: Arc<Device>, records: &Records) -> anyhow::Result<Self> {
         let (nodes, table) = std::thread::scope(|scope| {
             let nodes = std::thread::Builder::new().spawn_scoped(scope, || Nodes::restore(records))?;

@@ -127,7 +127,7 @@ impl Table {
         self.clock += 1;
         let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
         let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
-        self.insert(Node {
+        self.insert(vec![Node {
             node,
             inode,
             lookups: 0,
@@ -137,13 +137,19 @@ impl Table {
             renamers: Renamers::default(),
             was_returned: false,
             saved: Saved::default(),
-        })
+        }])
     }
 
-    fn insert(&mut self, known: Node) -> &mut Node {
-        self.aliases.extend((known.node != known.inode.0).then_some((known.node, known.inode)));
-        let nodes = self.known.entry(known.inode).or_insert_with(|| Vec::with_capacity(1));
-        nodes.push(known);
+    /// Adds one node. It comes in a list of its own, which the inode keeps if it has no other node.
+    fn insert(&mut self, single: Vec<Node>) -> &mut Node {
+        let Node { node, inode, .. } = single[0];
+        self.aliases.extend((node != inode.0).then_some((node, inode)));
+        let nodes = self.known.entry(inode).or_default();
+        if nodes.is_empty() {
+            *nodes = single;
+        } else {
+            nodes.extend(single);
+        }
         nodes.last_mut().expect("one was just added")
     }
 
@@ -184,14 +190,14 @@ impl Table {
 impl Nodes {
     /// Continues with the nodes that earlier processes saved.
     pub fn restore(records: &Records) -> anyhow::Result<Self> {
-        let (count, inherited) = records.inherit_counted::<Node>(NODE);
+        let (count, inherited) = records.inherit_many(NODE, |known, saved| vec![Node { saved, ..known }])?;
         let mut table = Table { known: HashMap::with_capacity(count), ..Table::default() };
-        for found in inherited {
-            let (known, saved) = found?;
+        for single in inherited {
+            let known = &single[0];
             let alias_made_at = (known.node != known.inode.0).then_some(known.node & !ALIAS_BIT);
             table.clock =
                 table.clock.max(known.made_at.max(known.detached_at).max(alias_made_at).unwrap_or(0));
-            table.insert(Node { saved, ..known });
+            table.insert(single);
         }
         Ok(Self { table: Mutex::new(table), records: records.clone() })
     }

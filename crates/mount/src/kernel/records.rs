@@ -7,6 +7,7 @@
 //!
 //! A process that cannot take over closes the table before it drops any record, so that another binary can still try.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -30,6 +31,8 @@ pub const PAGE_FAULTS: Kind = Kind(32);
 
 /// Nearly every value fits, and so is encoded without an allocation.
 const SMALL_VALUE_BYTES: usize = 512;
+const VALUES_PER_BATCH: usize = 1024;
+const MAX_RESTORING_THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Versioned<T> {
@@ -71,24 +74,45 @@ impl Records {
     pub fn inherit<T: DeserializeOwned>(
         &self,
         kind: Kind,
-    ) -> impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T> {
-        self.inherit_counted(kind).1
+    ) -> impl Iterator<Item = anyhow::Result<(T, Saved)>> {
+        self.table.drain_inherited(kind).1.map(move |found| self.decode(kind, found))
     }
 
-    /// As [`Self::inherit`], with the number of values.
-    pub fn inherit_counted<T: DeserializeOwned>(
+    /// As [`Self::inherit`], for millions of values, which `build` turns into their form in memory. Most of the time
+    /// goes to page faults on that memory, so several threads share the work.
+    pub fn inherit_many<T: DeserializeOwned, Built: Send>(
         &self,
         kind: Kind,
-    ) -> (usize, impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T>) {
+        build: impl Fn(T, Saved) -> Built + Sync,
+    ) -> anyhow::Result<(usize, impl Iterator<Item = Built>)> {
         let (count, inherited) = self.table.drain_inherited(kind);
-        let table = self.table.clone();
-        let values = inherited.map(move |(record, bytes)| {
-            let Versioned::V1(value) = postcard::from_bytes(&bytes)
-                .inspect_err(|_| table.close())
-                .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
-            Ok((value, Saved(Some(record))))
+        let (inherited, batches) = (Mutex::new(inherited.enumerate()), Mutex::new(BTreeMap::new()));
+        let work = || loop {
+            let batch = Vec::from_iter(inherited.lock().by_ref().take(VALUES_PER_BATCH));
+            let Some(&(position, _)) = batch.first() else { break };
+            let decode = |(_, found)| self.decode(kind, found).map(|(value, saved)| build(value, saved));
+            let built = anyhow::Result::<Vec<_>>::from_iter(batch.into_iter().map(decode));
+            batches.lock().insert(position, built);
+        };
+        std::thread::scope(|scope| {
+            // A thread that cannot be started leaves its share to the others.
+            let helpers = MAX_RESTORING_THREADS.min(count / VALUES_PER_BATCH);
+            (1..helpers).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
+            work();
         });
-        (count, values)
+        let batches = anyhow::Result::<Vec<_>>::from_iter(batches.into_inner().into_values())?;
+        Ok((count, batches.into_iter().flatten()))
+    }
+
+    fn decode<T: DeserializeOwned>(
+        &self,
+        kind: Kind,
+        (record, bytes): (Record, Vec<u8>),
+    ) -> anyhow::Result<(T, Saved)> {
+        let Versioned::V1(value) = postcard::from_bytes(&bytes)
+            .inspect_err(|_| self.table.close())
+            .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
+        Ok((value, Saved(Some(record))))
     }
 
     /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor.
