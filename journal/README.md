@@ -91,6 +91,7 @@ that earlier entries use. These recur everywhere:
 | [Meta's leases](meta-leases.md) | How clients cache metadata that is never stale, and six bugs that a simulation found |
 | [Meta's log](meta-log.md) | Storing a volume in etcd as a log, so that a standby is always ready |
 | [The supervisor](supervisor.md) | Keeping a mount alive when its process dies or is upgraded, and answering the requests that were in flight |
+| [What a successor must know about the kernel](kernel-state.md) | Keeping FUSE nodes, cached sizes and mapped pages right when the serving process is replaced |
 | [Taking over a dead process's session](takeovers.md) | Keeping a restarted mount's files and locks, and reporting the writes that died |
 | [A volume at scale](meta-scale.md) | Failover time and opens a second with ten million files and 3,000 clients |
 | [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
