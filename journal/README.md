@@ -90,6 +90,8 @@ that earlier entries use. These recur everywhere:
 |---|---|
 | [Meta's leases](meta-leases.md) | How clients cache metadata that is never stale, and six bugs that a simulation found |
 | [Meta's log](meta-log.md) | Storing a volume in etcd as a log, so that a standby is always ready |
+| [The supervisor](supervisor.md) | Keeping a mount alive when its process dies or is upgraded, and answering the requests that were in flight |
+| [What a successor must know about the kernel](kernel-state.md) | Keeping FUSE nodes, cached sizes and mapped pages right when the serving process is replaced |
 | [Taking over a dead process's session](takeovers.md) | Keeping a restarted mount's files and locks, and reporting the writes that died |
 | [A volume at scale](meta-scale.md) | Failover time and opens a second with ten million files and 3,000 clients |
 | [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
@@ -184,6 +186,7 @@ that earlier entries use. These recur everywhere:
 | [The simulator](simulator.md) | The production protocol under simulated faults that a seed replays |
 | [The lab](lab.md) | A cluster on one machine whose processes can be killed, frozen and partitioned |
 | [Chaos](chaos.md) | Checking every promise at the system call while faults are injected |
+| [Crashing mounts under chaos](crash-testing.md) | Which errors the crash of a serving process may excuse, and what the runs found |
 | [Races](races.md) | Finding rare interleavings in seconds, by delaying single messages |
 | [Fuzzing](fuzzing.md) | Feeding malformed messages and stored records to each component |
 | [Separate machines](separate-machines.md) | Power cuts, long outages, overloaded processors and another kernel |

@@ -26,6 +26,8 @@ pub struct FormatLevel(pub u16);
 /// Something that stays off until the cluster has reached its [level](Feature::level).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// Meta stores where each file's last gap ends, so that a new leader still knows.
+    StoredGaps,
     /// Snapshots. An earlier release cannot read their records, and would overwrite their chunks.
     Snapshots,
 }
@@ -34,6 +36,7 @@ impl Feature {
     /// The first level that allows the feature.
     pub const fn level(self) -> FormatLevel {
         match self {
+            Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
         }
     }

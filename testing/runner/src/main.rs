@@ -31,6 +31,8 @@ enum Command {
     Chaos(catena_chaos::Config),
     /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
     RecordRemote(catena_chaos::RemoteConfig),
+    /// Record and check as chaos does, while a lab is upgraded node by node, rolled back, upgraded again and finalised
+    Upgrade(catena_chaos::UpgradeConfig),
     /// Check again the history that a round of chaos has left
     Recheck {
         /// Such as DIR/chaos/1
@@ -61,6 +63,13 @@ enum Command {
         #[arg(long)]
         audit: bool,
     },
+    /// A process that keeps files open on one mount during a round of chaos
+    #[command(hide = true)]
+    Read {
+        round: PathBuf,
+        #[command(flatten)]
+        reader: catena_chaos::Reader,
+    },
 }
 
 fn main() -> ExitCode {
@@ -76,6 +85,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
     match command {
         Command::Chaos(config) => catena_chaos::run(&config, &locate(catena)?),
         Command::RecordRemote(config) => catena_chaos::record_remote(&config, &locate(catena)?),
+        Command::Upgrade(config) => catena_chaos::upgrade(&config, &locate(catena)?),
         Command::Recheck { round, json } => catena_chaos::recheck(&round, json),
         Command::Races(config) => catena_races::run(&config, &locate(catena)?),
         Command::Fleet(config) => catena_fleet::run(&config, &locate(catena)?),
@@ -83,6 +93,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
         Command::Hosts => catena_fleet::serve_hosts(),
         Command::Mapper => Ok(catena_harness::mapping::serve_mappings()?),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),
+        Command::Read { round, reader } => reader.run(&round),
     }
 }
 

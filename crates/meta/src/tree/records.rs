@@ -249,6 +249,8 @@ pub enum Change {
     RangeLease { inode: InodeId, start: u64, lease: Option<(u64, ClientId)> },
     /// The cluster's format level. The first level is never recorded. Each variant below this one needs a level.
     FormatLevel(FormatLevel),
+    /// Where a file's last gap ends, or 0 if it has none. Needs `Feature::StoredGaps`.
+    GapsEnd { inode: InodeId, end: u64 },
     /// The snapshot with this ID. It needs `Feature::Snapshots`, as do the variants below.
     Snapshot { id: u64, snapshot: Option<Snapshot> },
     /// One page of a snapshot's members.

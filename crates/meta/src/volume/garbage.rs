@@ -210,7 +210,7 @@ impl Volume {
         }
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
-        self.gaps.remove(inode);
+        self.truncate_gaps(inode, 0);
         if self.tree.snapshots.frozen_below.contains_key(&inode) {
             self.change(Change::FrozenBelow { inode, below: None });
         }

@@ -325,7 +325,7 @@ impl Volume {
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
         // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
         let chunks = self.tree.inodes[&inode].layout.chunk_count() + self.tree.leased_chunk_count(inode);
-        attributes(record, chunks, self.gaps.end(inode))
+        attributes(record, chunks, self.gaps_end(inode))
     }
 }
 

@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
-//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Gaps`, `Jobs` |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
@@ -69,7 +69,6 @@ pub use writing::indexes;
 
 use self::appends::Backlogs;
 use self::contention::Contention;
-use self::gaps::Gaps;
 use self::garbage::Cleanup;
 use self::holders::Leases;
 use self::jobs::Jobs;
@@ -80,7 +79,7 @@ use self::sessions::Sessions;
 use self::snapshots::{Barriers, Deletion};
 use self::waiters::Waiters;
 use crate::log::Writer;
-use crate::tree::{Change, Record, Tree};
+use crate::tree::{Change, GapEnds, Record, Tree};
 
 /// How often [`Volume::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -192,7 +191,8 @@ pub struct Volume {
     range_recalls: RangeRecalls,
     backlogs: Backlogs,
     jobs: Jobs,
-    gaps: Gaps,
+    /// Empty once the format level lets the tree hold them.
+    unstored_gap_ends: GapEnds,
     quota_ledger: QuotaLedger,
     cleanup: Cleanup,
     barriers: Barriers,
@@ -223,7 +223,7 @@ impl Volume {
             range_recalls: RangeRecalls::default(),
             backlogs: Backlogs::default(),
             jobs: Jobs::default(),
-            gaps: Gaps::default(),
+            unstored_gap_ends: GapEnds::new(),
             quota_ledger: QuotaLedger::default(),
             barriers: Barriers::default(),
             deletion: None,
@@ -276,6 +276,7 @@ impl Volume {
     pub fn raise_format_level(&mut self, level: FormatLevel) {
         if level > self.tree.format_level && level.check_known().is_ok() {
             self.change(Change::FormatLevel(level));
+            self.store_gaps();
         }
     }
 

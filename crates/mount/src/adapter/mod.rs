@@ -104,7 +104,8 @@ impl Adapter {
             lock_waiters: AtomicUsize::new(0),
             records,
         };
-        adapter.take_over(device).map(|()| adapter)
+        adapter.take_over(device).inspect_err(|_| table.close())?;
+        Ok(adapter)
     }
 
     /// Makes `directory` the mount's root. Call it before the first request.

@@ -4,10 +4,13 @@
 //! be right whether or not the kernel got that reply.
 //!
 //! Values are encoded by position, and read by the next and the previous release. To change one, add a version.
+//!
+//! A process that cannot take over closes the table before it drops any record, so that another binary can still try.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use catena_recovery::{Kind, Record, RecoveryTable};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -28,6 +31,8 @@ pub const PAGE_FAULTS: Kind = Kind(32);
 
 /// Nearly every value fits, and so is encoded without an allocation.
 const SMALL_VALUE_BYTES: usize = 512;
+const VALUES_PER_BATCH: usize = 1024;
+const MAX_RESTORING_THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Versioned<T> {
@@ -56,7 +61,10 @@ impl Records {
     pub fn open(table: &RecoveryTable) -> anyhow::Result<Self> {
         let take = |kind| table.take_inherited(kind).pop().map(|(record, _)| record);
         let (in_use, complete) = (take(IN_USE), take(COMPLETE));
-        ensure!(in_use.is_none() || complete.is_some(), INCOMPLETE);
+        if in_use.is_some() && complete.is_none() {
+            table.close();
+            bail!(INCOMPLETE);
+        }
         let complete = Some(complete.map_or_else(|| table.insert(COMPLETE, &[]), Ok)?);
         let _in_use = Some(in_use.map_or_else(|| table.insert(IN_USE, &[]), Ok)?);
         Ok(Self { table: table.clone(), markers: Arc::new(Mutex::new(Markers { _in_use, complete })) })
@@ -66,22 +74,45 @@ impl Records {
     pub fn inherit<T: DeserializeOwned>(
         &self,
         kind: Kind,
-    ) -> impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T> {
-        self.inherit_counted(kind).1
+    ) -> impl Iterator<Item = anyhow::Result<(T, Saved)>> {
+        self.table.drain_inherited(kind).1.map(move |found| self.decode(kind, found))
     }
 
-    /// As [`Self::inherit`], with the number of values.
-    pub fn inherit_counted<T: DeserializeOwned>(
+    /// As [`Self::inherit`], for millions of values, which `build` turns into their form in memory. Most of the time
+    /// goes to page faults on that memory, so several threads share the work.
+    pub fn inherit_many<T: DeserializeOwned, Built: Send>(
         &self,
         kind: Kind,
-    ) -> (usize, impl Iterator<Item = anyhow::Result<(T, Saved)>> + use<T>) {
+        build: impl Fn(T, Saved) -> Built + Sync,
+    ) -> anyhow::Result<(usize, impl Iterator<Item = Built>)> {
         let (count, inherited) = self.table.drain_inherited(kind);
-        let values = inherited.map(move |(record, bytes)| {
-            let Versioned::V1(value) = postcard::from_bytes(&bytes)
-                .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
-            Ok((value, Saved(Some(record))))
+        let (inherited, batches) = (Mutex::new(inherited.enumerate()), Mutex::new(BTreeMap::new()));
+        let work = || loop {
+            let batch = Vec::from_iter(inherited.lock().by_ref().take(VALUES_PER_BATCH));
+            let Some(&(position, _)) = batch.first() else { break };
+            let decode = |(_, found)| self.decode(kind, found).map(|(value, saved)| build(value, saved));
+            let built = anyhow::Result::<Vec<_>>::from_iter(batch.into_iter().map(decode));
+            batches.lock().insert(position, built);
+        };
+        std::thread::scope(|scope| {
+            // A thread that cannot be started leaves its share to the others.
+            let helpers = MAX_RESTORING_THREADS.min(count / VALUES_PER_BATCH);
+            (1..helpers).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
+            work();
         });
-        (count, values)
+        let batches = anyhow::Result::<Vec<_>>::from_iter(batches.into_inner().into_values())?;
+        Ok((count, batches.into_iter().flatten()))
+    }
+
+    fn decode<T: DeserializeOwned>(
+        &self,
+        kind: Kind,
+        (record, bytes): (Record, Vec<u8>),
+    ) -> anyhow::Result<(T, Saved)> {
+        let Versioned::V1(value) = postcard::from_bytes(&bytes)
+            .inspect_err(|_| self.table.close())
+            .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
+        Ok((value, Saved(Some(record))))
     }
 
     /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor.
