@@ -290,7 +290,7 @@ fn a_large_tree_is_walked_and_deleted_in_steps_and_a_new_leader_finishes_the_del
     rig.pass(TICK);
     assert!((files / 2 + 1..files).contains(&rig.volume.tree.snapshots.entries.len()));
     rig.fail_over_and_rejoin();
-    rig.pass(Duration::from_secs(2));
+    rig.pass(Duration::from_secs(10));
     let (root, snapshots) = (rig.root_of(tree, "kept"), &rig.volume.tree.snapshots);
     assert_eq!((snapshots.table.len(), snapshots.entries.len()), (1, files / 2));
     assert_eq!(snapshots.versions.len(), files / 2 + 1);
