@@ -15,6 +15,7 @@ use std::io;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_cbor_2::Serializer;
+use serde_cbor_2::ser::IoWrite;
 
 /// Why a message could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,8 +50,8 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 
 /// Appends a message's encoding, which is never empty, to `bytes`.
 pub fn encode_into(message: &impl Serialize, bytes: &mut Vec<u8>) {
-    // The library's other form for enums sends the names of some variants.
-    let mut serializer = Serializer::new(bytes).packed_format().legacy_enums();
+    // `IoWrite` lets each write be inlined. The library's other form for enums sends the names of some variants.
+    let mut serializer = Serializer::new(IoWrite::new(bytes)).packed_format().legacy_enums();
     message.serialize(&mut serializer).expect("every message type can be encoded");
 }
 
