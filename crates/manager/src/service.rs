@@ -85,7 +85,13 @@ impl Handler<Manager> for Service {
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(leadership, server), _) => {
-                let now = self.with_planner(|_, now| now).await;
+                let note = |planner: &mut Planner, now| {
+                    if peer.role == Role::Server {
+                        planner.note_missed(leadership, server, now);
+                    }
+                    now
+                };
+                let now = self.with_planner(note).await;
                 now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
                     .map(|()| Response::Done)
             }

@@ -9,13 +9,13 @@
 //! - From the moment at which the order is accepted, no node that is too old for the new level is told the old one.
 //! - The level is at least the highest that any drive has recorded, so an old backup of the store cannot lower it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{FormatLevel, Moment, Release};
-use catena_wire::manager::Response;
+use catena_wire::manager::{Response, ServiceKind};
 use catena_wire::upgrade::{
     NodeKind, NodeRelease, RELEASE_REPORT_LIFETIME, ReleaseReport, Releases, Reporter,
 };
@@ -25,8 +25,8 @@ use super::fleet::Server;
 use super::record::Record;
 use super::{Batch, Planner};
 
-/// How long a manager or a meta server that has stopped still counts as a member. Nothing else says whether it will
-/// return.
+/// How long a manager or a meta server that has stopped still counts as a member, even if no other server misses
+/// it.
 const STOPPED_SERVER_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 const MAX_NODES: usize = 65_536;
 /// A host's clients may be untrusted, and must not be able to fill the table with made-up releases.
@@ -42,6 +42,9 @@ pub(super) struct Upgrade {
     term_began: Moment,
     /// A host's port is zero. Each list is sorted, so the release that knows the fewest levels comes first.
     reports: BTreeMap<(NodeKind, SocketAddr), Vec<Heard>>,
+    /// The managers and meta servers that other servers keep trying to reach, and when one last said so. This is how
+    /// a new leader learns of members that stopped before its term.
+    missed: BTreeMap<(NodeKind, SocketAddr), Moment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +66,7 @@ impl Upgrade {
     }
 
     pub fn forget_silent_nodes(&mut self, now: Moment) {
+        self.missed.retain(|_, at| now - *at < RELEASE_REPORT_LIFETIME);
         self.reports.retain(|&(kind, _), reports| {
             let is_client = kind == NodeKind::Client;
             let limit = if is_client { RELEASE_REPORT_LIFETIME } else { STOPPED_SERVER_REMEMBERED_FOR };
@@ -97,6 +101,14 @@ impl Planner {
         // they have done so by the time that there are chains.
         let level = self.upgrade.level_for(&report.release).filter(|_| self.table.revision() > 0);
         level.map_or(Response::NotYet, Response::FormatLevel)
+    }
+
+    /// A server counts this manager or meta server as a member of the cluster, and cannot reach it.
+    pub fn note_missed(&mut self, service: ServiceKind, address: SocketAddr, now: Moment) {
+        let kind = if service == ServiceKind::Manager { NodeKind::Manager } else { NodeKind::Meta };
+        if self.upgrade.missed.len() < MAX_NODES {
+            self.upgrade.missed.insert((kind, address), now);
+        }
     }
 
     /// Takes up a higher level that a server's drives have recorded. If the server may not have a lease, returns the
@@ -144,8 +156,7 @@ impl Planner {
     pub(super) fn releases(&self) -> Releases {
         let members = self.fleet.servers.values().filter(|server| self.is_member(server));
         let storage = members.map(|server| self.storage_release(server));
-        let mut nodes: Vec<_> =
-            self.reported().chain(storage).chain(self.volumes_without_servers()).collect();
+        let mut nodes: Vec<_> = self.reported().chain(storage).chain(self.unheard()).collect();
         nodes.sort_by_key(|node| node.kind);
         Releases { format_level: self.upgrade.level, nodes }
     }
@@ -180,17 +191,23 @@ impl Planner {
         })
     }
 
-    /// One entry for each volume none of whose meta servers has reported.
-    fn volumes_without_servers(&self) -> impl Iterator<Item = NodeRelease> {
-        let metas = self.upgrade.reports.iter().filter(|((kind, _), _)| *kind == NodeKind::Meta);
-        let served = Vec::from_iter(metas.flat_map(|(_, reports)| reports).filter_map(|heard| heard.volume));
-        self.volumes().into_iter().filter(move |volume| !served.contains(volume)).map(|volume| NodeRelease {
-            kind: NodeKind::Meta,
-            name: format!("of volume {volume}"),
-            release: None,
-            up: false,
-            silent_ms: (self.now - self.upgrade.term_began).as_millis() as u64,
-            is_loading: false,
-        })
+    /// The servers that are missed and have never reported, and one entry for each volume none of whose meta servers has.
+    fn unheard(&self) -> impl Iterator<Item = NodeRelease> {
+        let Upgrade { reports, missed, term_began, .. } = &self.upgrade;
+        let missed = missed.keys().filter(|key| !reports.contains_key(key));
+        let served = BTreeSet::from_iter(reports.values().flatten().filter_map(|heard| heard.volume));
+        let unserved = self.volumes().into_iter().filter(move |volume| !served.contains(volume));
+        let silent_ms = (self.now - *term_began).as_millis() as u64;
+        missed
+            .map(|&(kind, address)| (kind, address.to_string()))
+            .chain(unserved.map(|volume| (NodeKind::Meta, format!("of volume {volume}"))))
+            .map(move |(kind, name)| NodeRelease {
+                kind,
+                name,
+                release: None,
+                up: false,
+                silent_ms,
+                is_loading: false,
+            })
     }
 }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use catena_types::{FormatLevel, Release};
-use catena_wire::manager::{Admin, Response};
+use catena_wire::manager::{Admin, Response, ServiceKind};
 use catena_wire::upgrade::{ReleaseReport, Reporter};
 
 use super::cluster::{Cluster, State};
@@ -54,6 +54,8 @@ fn finalising_is_refused_for_each_node_that_might_not_cope_and_then_shuts_old_no
     cluster.run(seconds(10));
     cluster.assert_refuses_to_finalise("storage-1 is down, and its release is unknown");
     cluster.order(Admin::Forget, 1, None);
+    cluster.planner.note_missed(ServiceKind::Manager, ([10, 0, 0, 8], 7000).into(), cluster.now);
+    cluster.assert_refuses_to_finalise("manager 10.0.0.8:7000 is down, and its release is unknown");
 
     let standby = Reporter::Meta(([10, 0, 0, 9], 7001).into(), 0);
     for (reporter, level) in [(standby, OLD), (Reporter::Client, OLD), (Reporter::Client, NEW)] {
