@@ -178,6 +178,7 @@ that earlier entries use. These recur everywhere:
 | [Monitoring](monitoring.md) | Metrics and a status page that scale to 3,000 hosts |
 | [fsck](fsck.md) | Checking a live cluster without false alarms |
 | [Backups](backup.md) | Restoring old metadata safely when the file data has changed since |
+| [Format levels](format-levels.md) | Upgrading a cluster node by node under load, rolling back, and finalising |
 
 ## Testing
 
