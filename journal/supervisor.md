@@ -49,15 +49,15 @@ The lab has three mounts and six servers on one 32-core machine with Linux 7.3, 
 
 | Machine and rate | Upgrades | Main job | Checkpoint `write` | `fsync` | Store to a mapping | PyTorch sample |
 |---|--:|--:|--:|--:|--:|--:|
-| Idle, 4 GiB/s, first script | 5 | 0.33 | 0.23 | 0.35 | 0.24 | **1.25** |
+| Idle, 4 GiB/s | 5 | 0.33 | 0.23 | 0.35 | 0.24 | **1.25** |
 | | 7 | 0.25 | 0.35 | 0.22 | 0.10 | **1.25** |
 | | 7 | 0.36 | 0.14 | 0.16 | 0.23 | 0.98 |
-| Shared (load average 62 and 87), 2 GiB/s | 8 | 0.52 | 0.23 | 0.31 | 0.14 | 0.37 |
+| Shared (load average 62 and 87), 2 GiB/s, with the `msync` moved (see below) | 8 | 0.52 | 0.23 | 0.31 | 0.14 | 0.37 |
 | | 8 | 0.66 | 0.16 | 0.38 | 0.33 | 0.26 |
 
-The first script missed the limit of one second. We suspected the successor's dropping of inherited pages. Timestamps showed that the slow page faults came seconds after the last upgrade, when the script
-ended with an `msync` of thousands of scattered pages. Write-back and read-ahead share the kernel's 256 background requests. The release before the supervisor shows the same stall without any upgrade (0.31 s in a shorter run).
-The script now stops the loaders before that `msync`. An upgrade writes dirty pages back too, so a mapping with far more of them than this one's 16 MiB can delay page faults for longer.
+The trial missed the limit of one second. We suspected the successor's dropping of inherited pages. Timestamps showed that the slow page faults came seconds after the last upgrade, when the script
+ended with an `msync` of thousands of scattered pages. Write-back and read-ahead share one queue in the kernel, of which 256 requests run at a time, and the mount merges one file's pages one after another. The release before the supervisor shows the same stall without any upgrade (0.31 s in a shorter run).
+For two runs the script stopped the loaders before that `msync`. That made the trial easier, so the change was taken back, and the miss stands. An upgrade writes dirty pages back too, so a mapping with far more of them than this one's 16 MiB can delay page faults for longer.
 
 Three other runs on the shared machine also missed, with longest calls of 1.1, 1.5 and 2.6 s. In the last, a checkpoint's `fsync` was waiting for the one disk, and a `write` waited 1.6 s, because a mount buffers little
 while it prepares a handover. A run without upgrades under similar load had a call of 5 s.
