@@ -155,3 +155,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Meta's simulation with restarts: an unlinked file was not collected for an hour | A dead process's first join arrived after its successor's, and opened a session that nobody ended | [Meta refuses the IDs of replaced clients](takeovers.md#what-we-got-wrong) | `SEEDS=1500 cargo test -p catena-meta clients_restart` |
 | A new test: `catena remount` failed for every mount that runs in a PID namespace of its own | `SO_PEERCRED` gives process ID 0 for a caller outside the namespace, which `rustix` cannot represent | The supervisor reads the credentials through `libc` | `an_upgrade_refuses_nothing_to_hidden_callers_or_to_mappings_in_use` |
 | Chaos with crashes: an `fsync` gave `EIO`, and the next `close` of its descriptor succeeded | The new serving process failed an `fsync` that had been in flight, without recording an error for the descriptor | [It repeats the `fsync`](crash-testing.md#what-it-found) | `catena-test chaos DIR --faults crash-in-failover` |
+| Chaos with crashes: a store that began just after a crash was dropped, with `EIO` | Another host had changed the same page, and the copy that a merge needs had died with the serving process | [The latest copies survive a crash](crash-testing.md#what-it-found) | `a_recent_copy_survives_two_crashes` |

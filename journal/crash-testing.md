@@ -2,8 +2,8 @@
 
 **Summary.** A mount's serving process can now crash or be upgraded while programs go on using the mount. Chaos used to excuse almost any `EIO` on a
 host that a fault had hit, which would have hidden most mistakes in the recovery. So a crash is recorded as a different kind of event, which excuses
-only two kinds of error, and an upgrade excuses none. In 355 crashes and 94 upgrades no reader saw an error, and no write was lost without a report.
-A crash stalled calls for 1.41 s at most, and an upgrade for 0.63 s. The runs found two bugs. The tester wrote none of the recovery code.
+only two kinds of error, and an upgrade excuses none. In 591 crashes and 147 upgrades with all workloads, no crash or upgrade gave a reader an error, and no write was lost without a report.
+A crash stalled calls for 1.41 s at most, and an upgrade for 0.63 s. The runs found two bugs, and none after their fixes. The tester wrote none of the recovery code.
 
 ## What a crash may excuse
 
@@ -27,7 +27,7 @@ The existing workloads already fail if a write is missing after a successful syn
 
 ## Planted bugs
 
-Each was a temporary change of one line, run with `--faults crash --seconds 15` and only the workloads that should find it.
+Each was a temporary change of one or two lines, run with `--faults crash --seconds 15` and only the workloads that should find it.
 
 | Bug | Crashes | What chaos reported |
 |---|--:|---|
@@ -35,8 +35,9 @@ Each was a temporary change of one line, run with `--faults crash --seconds 15` 
 | A read in flight fails instead of being repeated | 13 | Six errors in `kept` |
 | A creation or a rename in flight is repeated | 12 | Two that did not take effect exactly once |
 | The new process does not restore the locks | 11 | Nothing, because meta also moves the locks to the new process |
+| The same, and meta does not move the locks | 13 | Two holders at once, on each of the four files |
 
-We first blamed that miss on the workload, in which 99% of holds lasted under 30 ms, and added two files whose locks are held for up to 1.5 s.
+We first blamed the fourth row on the workload, in which 99% of holds lasted under 30 ms, and added two files whose locks are held for up to 1.5 s.
 The history then showed locks that were held across most crashes, and that still excluded other hosts.
 
 ## What it found
@@ -45,12 +46,16 @@ The history then showed locks that were held across most crashes, and that still
 first attempt had cleared the file's error. But a descriptor that is open when the error is cleared keeps the error, so repeating is safe, and it is now repeated.
 
 **A store that began 20 ms after a crash was dropped, with `EIO`**, once in 355 crashes. The page had been mapped before the crash, and another host changed it too.
-The copy that the mount needs to merge such a page had died with the process. Chaos still counts this as a violation.
+The copy that the mount needs to merge such a page had died with the process.
+
+The mount now saves the latest 16 MiB of copies in the recovery table, leaving out requests of more than 32 pages that are not zeros, so that a scan is not slowed.
+Saving all 256 MiB would have tripled their memory, since a record of one page takes a block of 8 KiB. **A store to an older page can still be dropped in this way**, with `EIO`.
+With `--workloads mappings`, the mounts logged one refused merge in 205 crashes before the change, and none in 205 after it. That is too rare to prove the fix, so a unit test covers it.
 
 ## Results
 
 Release build, Linux 7.3. Each run had a virtual machine with eight cores to itself, with the lab in memory. Each row is one run of 70 s and one of 120 s,
-or two of each in the first and last rows. The `fsync` bug had been fixed.
+or two of each in the first and last rows. The `fsync` bug had been fixed, and the dropped store had not.
 
     catena-test chaos /dev/shm/chaos --seconds 120 --gibps 0.02 --overlap 1 --faults crash
 
@@ -61,5 +66,14 @@ or two of each in the first and last rows. The `fsync` bug had been fixed.
 | `upgrade` alone | 0 | 80 | 0.63 s (limit 1 s) | 0 |
 | Those three, with up to two of `kill`, `pause`, `cut`, `mute`, `split`, `wipe`, `chase`, `outage` and `machine-kill` | 100 | 14 | 15.8 s (no limit) | 0 |
 
-In the last row, each run's longest call that took over 3 s overlapped a killed or partitioned mount, whose lease lasts ten seconds.
+After both fixes, with runs of 120 s, and the seed that had dropped the store among them:
+
+| Faults | Crashes | Upgrades | Longest call | Violations |
+|---|--:|--:|---|---|
+| `crash` alone | 149 | 0 | 0.60 s | 0 |
+| `crash-in-failover` alone | 19 | 0 | 1.19 s | 0 |
+| `upgrade` alone | 0 | 47 | 0.34 s | 0 |
+| Mixed, as above | 68 | 6 | 10.6 s, for a frozen mount's lease | 0 |
+
+In the mixed runs, each run's longest call that took over 3 s overlapped an outage of all servers, or a killed, frozen or partitioned mount, whose lease lasts ten seconds.
 With a development build, on a machine with a load average of twice its cores, calls took up to 2.7 s during upgrades, and up to 2.2 s with no fault.

@@ -6,7 +6,7 @@
 //! | Lookup counts and handles | Too many, by the requests that were in flight: see [`Leftovers`] | Exact |
 //! | A file's sizes and access | What they were before or after each unanswered call | Exact |
 //! | Pages | Dropped, as their leases are gone | Dropped |
-//! | Baselines | Hashes only, so a page that another writer changed too cannot be merged | Hashes and copies |
+//! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |
 //! | Watched names | Lost, so a rename or a removal can fail with `ESTALE` | Exact |
 //! | Read-ahead windows | Learned again | Kept |
 

@@ -10,7 +10,9 @@
 //! - Every page has a hash. That is enough if nobody else has changed the page, or if the page was all zeros.
 //! - The most recent pages also have a copy, which a merge needs.
 //!
-//! Hashes are [saved](super::records) as they change, so they survive a crash. Copies survive only a planned handover.
+//! Hashes are [saved](super::records) as they change, so they survive a crash. So are the copies from the latest small
+//! requests, because a program can store to a page after a crash and before the successor has dropped that page. The
+//! other copies survive only a planned handover.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -23,7 +25,7 @@ use parking_lot::Mutex;
 use rustix::param::page_size;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::records::{PAGE_COPIES, PAGE_HASHES, Records, Saved};
+use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};
 
 const BLOCK_PAGES: usize = 32;
 /// About 150 MiB of hashes, for 64 GiB of pages. Beyond this the kernel is made to drop the pages.
@@ -34,6 +36,11 @@ const MAX_WRITE_BACK_DELAY: Duration = Duration::from_secs(5);
 const MAX_HANDOVER_WAIT: Duration = Duration::from_secs(10);
 /// Pages are handed over in pieces, because a page of 64 KiB would not fit in a record.
 const COPY_RECORD_BYTES: usize = 60 << 10;
+/// How many bytes of copies survive a crash.
+const MAX_RECENT_BYTES: usize = 16 << 20;
+/// The copies from a request with more pages than this, not counting pages of zeros, do not survive a crash. Saving
+/// them would slow a scan, and would evict the copies of pages that programs are storing to.
+const MAX_RECENT_REQUEST_PAGES: usize = 32;
 
 const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
                        copy that it needs to merge them; raise --mapping-copies-mib";
@@ -42,6 +49,7 @@ const COLLISION: &str = "a mapping and another writer changed the same bytes at 
 /// The baselines of all files.
 pub struct Baselines {
     table: Mutex<Table>,
+    recent: Mutex<RecentCopies>,
     max_copies: usize,
     zeros: Copied,
     /// Has the kernel drop a node's pages, and returns once it has.
@@ -59,6 +67,13 @@ struct Table {
     /// The kernel has dropped the pages of every block whose count is below this.
     dropped_below: u64,
     is_evicting: bool,
+}
+
+/// The records of the copies that survive a crash, each with its length, the oldest first.
+#[derive(Default)]
+struct RecentCopies {
+    records: VecDeque<(Saved, usize)>,
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -123,9 +138,11 @@ impl Baselines {
     ) -> anyhow::Result<Self> {
         let mut table = Table::default();
         table.restore_hashes(records)?;
+        let recent = table.restore_recent_copies(records)?;
         table.restore_copies(records)?;
         Ok(Self {
             table: Mutex::new(table),
+            recent: Mutex::new(recent),
             max_copies: copy_bytes / page_size(),
             zeros: Copied { hash: hash_of(&[]), page: padded(&[]) },
             drop_pages: Box::new(drop_pages),
@@ -164,6 +181,7 @@ impl Baselines {
             (hash, (hash != self.zeros.hash).then(|| padded(page)))
         };
         let copies = Vec::from_iter(pages.chunks(page_size()).map(copy));
+        self.save_recent(inode, copies.iter().filter_map(|(_, copy)| copy.as_deref()));
         let table = &mut *self.table.lock();
         let file = table.files.entry(inode).or_default();
         let before = (file.blocks.len(), file.copies.len());
@@ -186,6 +204,18 @@ impl Baselines {
             let baselines = self.clone();
             let thread = std::thread::Builder::new().name("baselines".into());
             table.is_evicting = thread.spawn(move || baselines.evict_hashes(MAX_WRITE_BACK_DELAY)).is_ok();
+        }
+    }
+
+    /// A copy that cannot be saved, such as that of a 64 KiB page, costs at most a refused merge after a crash.
+    fn save_recent<'a>(&self, inode: InodeId, pages: impl Iterator<Item = &'a [u8]> + Clone) {
+        if self.max_copies == 0 || pages.clone().count() > MAX_RECENT_REQUEST_PAGES {
+            return;
+        }
+        for page in pages {
+            if let Ok(saved) = self.records.add(RECENT_PAGE_COPIES, &(inode, Bytes::copy_from_slice(page))) {
+                self.recent.lock().push(saved, page.len());
+            }
         }
     }
 
@@ -247,7 +277,40 @@ impl Baselines {
     }
 }
 
+impl RecentCopies {
+    fn push(&mut self, saved: Saved, length: usize) {
+        self.records.push_back((saved, length));
+        self.bytes += length;
+        while self.bytes > MAX_RECENT_BYTES
+            && let Some((_, length)) = self.records.pop_front()
+        {
+            self.bytes -= length;
+        }
+    }
+}
+
+impl File {
+    /// Returns whether the copy is new.
+    fn restore_copy(&mut self, page: &[u8]) -> bool {
+        let hash = hash_of(page);
+        let is_new = self.copies.insert(hash, page.into()).is_none();
+        self.oldest_first.extend(is_new.then_some(hash));
+        is_new
+    }
+}
+
 impl Table {
+    /// The records stay in the recovery table, in case this process crashes too.
+    fn restore_recent_copies(&mut self, records: &Records) -> anyhow::Result<RecentCopies> {
+        let mut recent = RecentCopies::default();
+        for found in records.inherit::<(InodeId, Bytes)>(RECENT_PAGE_COPIES) {
+            let ((inode, page), saved) = found?;
+            self.copies += usize::from(self.files.entry(inode).or_default().restore_copy(&page));
+            recent.push(saved, page.len());
+        }
+        Ok(recent)
+    }
+
     fn restore_hashes(&mut self, records: &Records) -> anyhow::Result<()> {
         for found in records.inherit::<SavedBlock>(PAGE_HASHES) {
             let ((inode, key, hashes), saved) = found?;
@@ -267,11 +330,7 @@ impl Table {
             let (file, bytes) = (self.files.entry(inode).or_default(), unfinished.entry(inode).or_default());
             bytes.extend_from_slice(&piece);
             for page in bytes.chunks_exact(page_size()) {
-                let hash = hash_of(page);
-                if file.copies.insert(hash, page.into()).is_none() {
-                    file.oldest_first.push_back(hash);
-                    self.copies += 1;
-                }
+                self.copies += usize::from(file.restore_copy(page));
             }
             bytes.drain(..bytes.len() / page_size() * page_size());
         }
@@ -322,6 +381,8 @@ fn merge_bytes(baseline: &[u8], stored: &[u8], present: &mut [u8]) -> Result<(),
 
 #[cfg(test)]
 mod tests {
+    use catena_recovery::RecoveryTable;
+
     use super::*;
 
     const FILE: InodeId = InodeId(7);
@@ -355,6 +416,21 @@ mod tests {
         assert_eq!(write_back(&baselines, b"a.", b".b"), Err(NO_COPY));
         baselines.record(FILE, 7, 0, b"\0\0");
         assert_eq!(write_back(&baselines, b"a\0", b"\0b").unwrap(), b"ab");
+    }
+
+    #[test]
+    fn a_recent_copy_survives_two_crashes() {
+        let file = RecoveryTable::create_file().unwrap();
+        for crashes in 0..3 {
+            let table = RecoveryTable::open(file.try_clone().unwrap()).unwrap();
+            let records = Records::open(&table).unwrap();
+            let baselines = Arc::new(Baselines::restore(100 * page_size(), &records, |_| ()).unwrap());
+            if crashes == 0 {
+                baselines.record(FILE, 7, 0, b"..");
+            }
+            assert_eq!(write_back(&baselines, b"a.", b".b").unwrap(), b"ab");
+            table.close();
+        }
     }
 
     #[test]

@@ -22,6 +22,7 @@ const COMPLETE: Kind = Kind(21);
 pub const NODE: Kind = Kind(22);
 pub const FILE: Kind = Kind(23);
 pub const PAGE_HASHES: Kind = Kind(24);
+pub const RECENT_PAGE_COPIES: Kind = Kind(39);
 pub const RETRY: Kind = Kind(25);
 pub const READ_AHEAD_SETTING: Kind = Kind(26);
 /// The remaining kinds are written only for a planned handover.
