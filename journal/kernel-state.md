@@ -41,7 +41,7 @@ five seconds apart, whether it has each inherited node, and removes those that i
 A handle whose inode has no node is released.
 
 **Page hashes survive a crash, and page copies only a handover.** With its hash, a dirty page can be written back if nobody else changed it. Saving each copy too would double
-the memory that copies take. Before a handover the mount has the kernel drop the pages of writable files, so it passes on only the copies made since then.
+the memory that copies take. (Chaos later showed the cost, and [the latest 16 MiB are now saved](crash-testing.md#what-it-found).) Before a handover the mount has the kernel drop the pages of writable files, so it passes on only the copies made since then.
 
 **A full table does not fail a call.** The process goes on, and removes a marker. A successor refuses a table without that marker, so the next crash ends the mount.
 
