@@ -4,7 +4,7 @@
 format level, and new formats stay off until the operator finalises the upgrade. The manager refuses that while any node might not cope.
 Servers also hand over on SIGTERM, in 20 to 210 ms, where a kill makes calls wait for a lease of up to 2 s. Under load, a cluster was
 upgraded node by node, rolled back, upgraded again and finalised with no error and no wrong answer. The longest call took 0.26 to 1.02 s
-in three runs, and 2.6 s in a fourth.
+in four runs, and 2.6 s in one.
 
 ## The problem
 
@@ -86,6 +86,7 @@ set is small, so most reads came from memory. The table gives the longest call, 
 | 2 | 144,100 | 0 | 0.54 | 0.66 | 0.44 | 0.64 | 0.16 | 0.35 |
 | 3 | 141,077 | 0 | 0.19 | 0.74 | 0.38 | 0.38 | 1.02 | 0.61 |
 | 4 | 158,177 | 0 | 0.16 | 0.14 | 0.13 | 0.10 | 0.17 | 0.26 |
+| 5 | 192,465 | 0 | 0.22 | 0.59 | 0.42 | 0.26 | 0.34 | 0.40 |
 
 We did not find the cause of the 2.6 s in run 1, whose logs were not kept. A build was writing to the same disk at the time.
 
