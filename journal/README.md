@@ -77,6 +77,7 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [Connections](connections.md) | Separate connections for small calls and for bulk data, and what encryption costs |
+| [The wire encoding](wire-encoding.md) | Letting each release talk to the one before it, and testing that against a recording |
 | [Several interfaces](several-interfaces.md) | Using all of a server's network interfaces, and surviving the loss of an extra one |
 | [Full links](full-links.md) | Keeping packet loss on saturated links from evicting healthy servers |
 | [Faulty parts](faulty-parts.md) | One rule for detecting and replacing hung drives, lossy links and partitioned servers |

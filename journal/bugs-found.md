@@ -156,3 +156,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A new test: `catena remount` failed for every mount that runs in a PID namespace of its own | `SO_PEERCRED` gives process ID 0 for a caller outside the namespace, which `rustix` cannot represent | The supervisor reads the credentials through `libc` | `an_upgrade_refuses_nothing_to_hidden_callers_or_to_mappings_in_use` |
 | Chaos with crashes: an `fsync` gave `EIO`, and the next `close` of its descriptor succeeded | The new serving process failed an `fsync` that had been in flight, without recording an error for the descriptor | [It repeats the `fsync`](crash-testing.md#what-it-found) | `catena-test chaos DIR --faults crash-in-failover` |
 | Chaos with crashes: a store that began just after a crash was dropped, with `EIO` | Another host had changed the same page, and the copy that a merge needs had died with the serving process | [The latest copies survive a crash](crash-testing.md#what-it-found) | `a_recent_copy_survives_two_crashes` |
+| The tracer of messages: a storage server would panic when it sent a joiner a range's digest | The new encoding has no 128-bit integers | [The digest is sent as two halves](wire-encoding.md#wrong-guesses), and the tracer refuses a bare `u128` | `a_digest_keeps_all_its_128_bits` |
