@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use catena_manager::planner::{Key, Planner, Record, Settings, TableRebuild};
 use catena_types::heartbeat::{GrantId, Heartbeat, Lineage, ReplicaNote, TargetReport};
-use catena_types::{FormatLevel, Release, ChainId, Moment, TargetId};
+use catena_types::{ChainId, FormatLevel, Moment, Release, TargetId};
 use catena_wire::manager::{Admin, Response};
 use serde::Deserialize;
 
@@ -68,9 +68,9 @@ fn server(number: usize) -> Heartbeat {
         applied: None,
         delay: Duration::ZERO,
         unusable: Vec::new(),
-release: Release::this(),
-format_level: FormatLevel::FIRST,
-is_stopping: false,
+        release: Release::this(),
+        format_level: FormatLevel::FIRST,
+        is_stopping: false,
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![target],

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use catena_meta::Settings;
 use catena_meta::decisions::{Job, JobError, Output, Reader, Ticket, Time, Volume, Work};
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe};
 use catena_wire::encoding;
 use catena_wire::meta::*;
 use catena_wire::{Scope, Volumes};
@@ -46,6 +46,8 @@ enum Step {
     Finish(u8),
     StoreGoesOrReturns,
     FailOver,
+    /// Creates one of a directory's four snapshots, or deletes it. Then lists them, which makes their inodes known.
+    Snapshot(u8, InodeId, u8, bool),
 }
 
 #[derive(Default)]
@@ -97,7 +99,9 @@ fn elect(store: &BTreeMap<Vec<u8>, Vec<u8>>, term: u64, now: Time) -> Volume {
     let mut reader = Reader::default();
     store.values().for_each(|segment| reader.read(segment).expect("a leader's own log can be read"));
     let (tree, log) = reader.into_writer(SLACK_BYTES);
-    Volume::new(Settings::default(), term, tree, log, now)
+    let mut volume = Volume::new(Settings::default(), term, tree, log, now);
+    volume.raise_format_level(FormatLevel::NEWEST);
+    volume
 }
 
 fn identity(client: u8) -> ClientId {
@@ -149,7 +153,7 @@ impl Rig<'_> {
                 appends: vec![],
                 is_last_page: true,
                 predecessors: Vec::new(),
-newest_level: catena_types::FormatLevel::NEWEST,
+                newest_level: FormatLevel::NEWEST,
             };
             self.post(Some(client), Request::Join(join));
             self.settle();
@@ -216,6 +220,9 @@ newest_level: catena_types::FormatLevel::NEWEST,
                 self.volume.tick(self.now);
             }),
             Step::Finish(how) => self.finish(how),
+            Step::Snapshot(client, directory, name, creates) => {
+                self.snapshot(client, directory, name, creates)
+            }
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
                 self.term += 1;
@@ -299,6 +306,20 @@ newest_level: catena_types::FormatLevel::NEWEST,
         self.call(client, None, vec![], Operation::Publish(publication));
     }
 
+    fn snapshot(&mut self, client: u8, directory: InodeId, name: u8, creates: bool) {
+        let (name, requester) = (vec![b'a' + name % 4], Requester::ROOT);
+        let operation = if creates {
+            Operation::CreateSnapshot { directory, name, requester }
+        } else {
+            Operation::DeleteSnapshot { directory, name, requester }
+        };
+        self.call(client, None, vec![], operation);
+        self.take(Step::Pass(1));
+        self.oblige_all();
+        self.take(Step::Pass(1));
+        self.call(client, None, vec![], Operation::ListSnapshots { directory });
+    }
+
     fn rejoin(&mut self, client: u8, claims: Vec<Claim>, appends: Vec<PendingAppend>) {
         self.call(client, None, vec![], Operation::Release);
         self.settle();
@@ -310,7 +331,7 @@ newest_level: catena_types::FormatLevel::NEWEST,
             appends,
             is_last_page: true,
             predecessors: Vec::new(),
-newest_level: catena_types::FormatLevel::NEWEST,
+            newest_level: FormatLevel::NEWEST,
         };
         self.post(Some(client), Request::Join(join));
     }
@@ -396,6 +417,10 @@ newest_level: catena_types::FormatLevel::NEWEST,
             }
             Ok(Reply::InodeInfo(info)) => self.learn_node(client, info),
             Ok(Reply::Created(created)) => self.learn_node(client, &created.info),
+            Ok(Reply::Snapshots(snapshots)) => {
+                let views = snapshots.iter().flat_map(|it| it.root.0..it.root.0 + it.inodes);
+                views.for_each(|view| self.source.learn("InodeId", view));
+            }
             Ok(Reply::Found(found)) => self.learn_node(client, &found.info),
             Ok(Reply::Ordered(ordered) | Reply::OrderedDirect { ordered, .. }) => {
                 self.source.learn("Serial", ordered.serial.0);

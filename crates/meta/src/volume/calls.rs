@@ -153,6 +153,7 @@ impl Volume {
         let client = waiter.client;
         let done = |()| Outcome::Done;
         self.tree.check_spares_snapshots(&waiter.operation)?;
+        self.check_room_for_versions(&waiter.operation)?;
         self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
             Operation::Release | Operation::ReportSize { .. } | Operation::Leave => return Ok(Reply::Done),

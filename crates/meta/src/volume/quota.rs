@@ -229,7 +229,7 @@ impl Volume {
         self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
     }
 
-    fn is_too_full_for_layouts(&self) -> bool {
+    pub(super) fn is_too_full_for_layouts(&self) -> bool {
         self.tree.totals.record_bytes >= self.settings.max_record_bytes_for_writes()
     }
 

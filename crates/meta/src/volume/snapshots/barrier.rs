@@ -77,8 +77,8 @@ impl Barrier {
 }
 
 impl Volume {
-    /// Succeeds once the call has the barrier, and the barrier has found all of its members.
-    pub(super) fn find_members(&mut self, waiter: &Waiter, root: InodeId) -> Attempt {
+    /// Succeeds once the call has the barrier, and the barrier has found all of its members. Returns their number.
+    pub(super) fn find_members(&mut self, waiter: &Waiter, root: InodeId) -> Attempt<u64> {
         let (call, now) = ((waiter.client, waiter.sequence), self.now.moment);
         if self.barriers.current.is_none() && now > self.barriers.last_ended {
             self.barriers.current = Some(Barrier::new(call, root, now));
@@ -91,7 +91,7 @@ impl Volume {
             return Err(Error::SnapshotTimedOut.into());
         }
         barrier.walk_one_step(&self.tree, self.settings.snapshot_step_entries)?;
-        if barrier.unread.is_empty() { Ok(()) } else { Err(self.wait_for_time()) }
+        if barrier.unread.is_empty() { Ok(barrier.members.count()) } else { Err(self.wait_for_time()) }
     }
 
     /// Succeeds once no member has a write epoch or an unwritten append. Works on all such members at once.

@@ -140,19 +140,31 @@ impl Volume {
         self.tree.check_may_snapshot(by, directory)?;
         self.tree.check_may_add_snapshot(directory, name)?;
         self.check_may_add_records()?;
-        self.find_members(waiter, directory)?;
+        let inodes = self.find_members(waiter, directory)?;
+        if !Era::has_spare_numbers(self.tree.next_number, inodes) {
+            return Err(Error::VolumeFull.into());
+        }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
         self.quiesce_members().and(recalled)?;
 
         let members = self.take_members();
-        if !Era::has_spare_numbers(self.tree.next_number, members.count()) {
-            return Err(Error::VolumeFull.into());
-        }
         let container = container.unwrap_or_else(|| self.create_container(directory));
         let root = self.store_snapshot(directory, container, name, members);
         self.set_entry((container, name), Some((root, Kind::Directory)));
         Ok(())
+    }
+
+    /// Refuses a change that would only add versions to a volume whose records are at their limit. Otherwise one
+    /// `chmod -R` could double them, and fill the store. A removal is let through, as its version replaces a live row.
+    pub(super) fn check_room_for_versions(&self, operation: &Operation) -> Result<(), Error> {
+        let is_held = |inode| self.tree.snapshots.newest_holding(inode, ..).is_some();
+        let adds_versions = || match *operation {
+            Operation::SetAttributes { inode, .. } | Operation::RemoveXattr { inode, .. } => is_held(inode),
+            Operation::Rename { parent, new_parent, .. } => is_held(parent) || is_held(new_parent),
+            _ => false,
+        };
+        if self.is_too_full_for_layouts() && adds_versions() { Err(Error::VolumeFull) } else { Ok(()) }
     }
 
     /// Preserves what `change` is about to replace, if a snapshot still sees the live value.

@@ -3,6 +3,7 @@
 
 use catena_wire::{Scope, Volumes};
 
+use super::snapshots::{create_snapshot, delete_snapshot};
 use super::*;
 use crate::volume::LEASE_EXPIRES_AFTER;
 use crate::volume::access::GUEST_TIMEOUT;
@@ -115,4 +116,19 @@ fn a_guest_that_knows_a_writers_identity_cannot_use_its_session() {
     let (owned, joined) = (rig.make_owned(A, "file"), rig.peer(A).joined);
     assert_eq!(rig.call_as_guest(joined, Operation::Leave), Err(Error::SessionEnded));
     rig.call(A, commit(&owned, 1, AfterCommit::Release)).unwrap();
+}
+
+#[test]
+fn a_guest_may_list_and_read_snapshots_but_not_create_or_delete_them() {
+    let mut rig = Rig::with_snapshots();
+    rig.call(B, create_snapshot(ROOT, "s")).unwrap();
+    let Ok(Reply::Joined(Joined { join_serial: joined, .. })) = rig.join_as_guest(None, true) else {
+        panic!()
+    };
+    let listed = rig.call_as_guest(joined, Operation::ListSnapshots { directory: ROOT });
+    let Ok(Reply::Snapshots(snapshots)) = listed else { panic!("{listed:?}") };
+    assert!(info(rig.call_as_guest(joined, acquire(snapshots[0].root, Want::Status))).is_immutable);
+    for operation in [create_snapshot(ROOT, "other"), delete_snapshot(ROOT, "s")] {
+        assert_eq!(rig.call_as_guest(joined, operation), Err(Error::ReadOnly));
+    }
 }

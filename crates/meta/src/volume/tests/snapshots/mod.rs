@@ -296,3 +296,22 @@ fn a_large_tree_is_walked_and_deleted_in_steps_and_a_new_leader_finishes_the_del
     assert_eq!(snapshots.versions.len(), files / 2 + 1);
     assert_eq!(rig.list(root).len(), files / 2);
 }
+
+#[test]
+fn a_volume_that_is_full_of_records_refuses_to_add_versions_but_lets_files_and_snapshots_go() {
+    let mut rig = Rig::with_snapshots();
+    let held = rig.make(ROOT, "held", Kind::File);
+    rig.call(A, create_snapshot(ROOT, "s")).unwrap();
+    let newer = rig.make(ROOT, "newer", Kind::File);
+    rig.volume.settings.store_bytes = 100;
+    rig.pass(Duration::from_secs(2));
+    let changes = AttributeChanges { permissions: Some(0), ..Default::default() };
+    for refused in [Operation::SetAttributes { inode: held, changes }, create_snapshot(ROOT, "more")] {
+        assert_eq!(rig.call(A, refused), Err(Error::VolumeFull));
+    }
+    for allowed in
+        [Operation::SetAttributes { inode: newer, changes }, unlink("held"), delete_snapshot(ROOT, "s")]
+    {
+        rig.call(A, allowed).unwrap();
+    }
+}
