@@ -37,6 +37,17 @@ impl Chains {
         true
     }
 
+    /// Creates the write's chunk from a frozen one. Fails if that has been collected, as it may be once the writer
+    /// has lost its lease.
+    pub fn copy_and_write(&mut self, frozen: Place, write: &ChunkWrite) -> bool {
+        let key = |place: Place| (place.chain, place.chunk(write.inode, write.offset / CHUNK));
+        let Some(mut contents) = self.chunks.get(&key(frozen)).cloned() else { return false };
+        self.write(write) && {
+            contents.append(self.chunks.entry(key(write.place)).or_default());
+            self.chunks.insert(key(write.place), contents).is_some()
+        }
+    }
+
     pub fn perform(&mut self, job: &Job) -> Option<Layout> {
         let Job { inode, epoch, .. } = *job;
         match &job.work {

@@ -3,6 +3,7 @@
 pub mod appends;
 pub mod ranges;
 mod restart;
+pub mod snapshots;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,6 +17,7 @@ use super::closes::Closes;
 use super::direct_appends::DirectAppend;
 use super::directory::Directory;
 use super::*;
+use crate::volume::tests::snapshots::{create_snapshot, delete_snapshot};
 
 /// Only ever appended to, and never renamed or removed.
 const LOG: &str = "log";
@@ -30,6 +32,7 @@ struct Known {
     mode: LeaseMode,
     size: u64,
     layout: Layout,
+    frozen_below: u64,
     /// What the first look under a `Cached` lease found.
     cached: Option<Contents>,
     given_up: LeaseMode,
@@ -96,6 +99,8 @@ pub struct Client {
     /// The number of the world's current step.
     pub step: u64,
     was_expired: bool,
+    /// The snapshots that it has asked for, and not yet deleted.
+    snapshots: Vec<String>,
     pub outbox: Vec<Event>,
 }
 
@@ -129,12 +134,17 @@ impl Client {
             looks: Vec::new(),
             step: 0,
             was_expired: false,
+            snapshots: Vec::new(),
             outbox: Vec::new(),
         }
     }
 
     pub fn is_at_rest(&self) -> bool {
-        self.joined.is_some() && self.calls.is_empty() && !self.is_writing() && self.kept.is_empty()
+        self.joined.is_some()
+            && self.calls.is_empty()
+            && !self.is_writing()
+            && self.kept.is_empty()
+            && self.snapshots.is_empty()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -294,7 +304,10 @@ impl Client {
             return;
         }
         let known = &self.known[&inode];
+        let is_frozen =
+            known.layout.place(bytes.start / CHUNK).is_some_and(|it| it.generation < known.frozen_below);
         match known.mode {
+            LeaseMode::SharedWrite(_) if is_frozen => self.call(vec![], acquire(inode, Want::Own)),
             LeaseMode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
                 self.writing = Some(writing);
                 self.call(vec![], Operation::Reserve { inode, epoch, bytes });
@@ -309,6 +322,10 @@ impl Client {
 
     fn patch(&mut self, mut writing: Writing, bound: Option<Place>) {
         let epoch = writing.mode.epoch().unwrap();
+        // A shared writer relies on meta not to reserve a frozen chunk for it.
+        let is_owner = matches!(writing.mode, LeaseMode::Owned(_));
+        let frozen = bound.filter(|it| is_owner && it.generation < self.known[&writing.inode].frozen_below);
+        let bound = bound.filter(|_| frozen.is_none());
         let place =
             bound.unwrap_or(Place { generation: epoch.0, chain: ChainId(self.random.random_range(0..4)) });
         writing.created = bound.is_none().then_some(place);
@@ -328,7 +345,10 @@ impl Client {
             bytes,
             create: bound.is_none(),
         };
-        self.outbox.push(Event::Write(self.index, write));
+        self.outbox.push(match frozen {
+            Some(frozen) => Event::CopyOnWrite(self.index, frozen, write),
+            None => Event::Write(self.index, write),
+        });
         self.writing = Some(writing);
     }
 
@@ -691,6 +711,9 @@ impl Client {
             }
             (_, Ok(Reply::InodeInfo(info))) if info.inode != ROOT => self.adopt(*info, None),
             (_, Ok(_) | Err(Error::NotFound | Error::Exists | Error::Stale | Error::Revoked)) => {}
+            (Operation::CreateSnapshot { name, .. }, Err(Error::SnapshotTimedOut)) => {
+                self.snapshots.retain(|other| other.as_bytes() != name);
+            }
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }
     }
@@ -710,6 +733,7 @@ impl Client {
         if let Some((mode, layout)) = info.grant.filter(|(mode, _)| !ours_is_newer(*mode)) {
             known.cached.take_if(|_| mode != LeaseMode::Cached);
             (known.mode, known.size, known.layout) = (mode, info.attributes.size, layout);
+            known.frozen_below = info.frozen_below;
         }
     }
 

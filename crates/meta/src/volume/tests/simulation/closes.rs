@@ -19,6 +19,10 @@ impl Closes {
         self.returned.push((inode, bytes, step));
     }
 
+    pub fn saw_size(&mut self, inode: InodeId, size: u64, asked: u64) {
+        self.sizes.push((inode, size, asked));
+    }
+
     pub fn answered(&mut self, operation: &Operation, response: &Response, asked: u64) {
         match (operation, response) {
             (

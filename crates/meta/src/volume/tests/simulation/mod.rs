@@ -1,6 +1,6 @@
 //! Clients that follow the protocol, against the production volume and log, under seeded faults: messages
 //! that are delayed, doubled and lost; clients that freeze; leaders that die between the batches of a commit;
-//! chunk writes that land long after their writer was given up on. Further seeds also restart clients.
+//! chunk writes that land long after their writer was given up on. Further seeds also restart clients, or take snapshots.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
 //! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::chains::{Chains, ChunkWrite};
 use self::client::Client;
+use self::client::snapshots::Images;
 use super::*;
 use crate::tree::Tree;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
@@ -31,6 +32,8 @@ enum Event {
     Echo(Request),
     Response(usize, Request, Response),
     Write(usize, ChunkWrite),
+    /// A write that creates a chunk from the frozen one at this place.
+    CopyOnWrite(usize, catena_types::Place, ChunkWrite),
     /// Part of a record that its writer appends directly, after the sequence number of the call that ordered
     /// it.
     AppendWrite(usize, u64, ChunkWrite),
@@ -41,6 +44,14 @@ enum Event {
     Job(u64, Job),
     /// What a job that was given up on may still do.
     Late(Job),
+}
+
+/// What happens in a run besides the usual calls and faults.
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    Nothing,
+    Restarts,
+    Snapshots,
 }
 
 struct World {
@@ -59,12 +70,13 @@ struct World {
     clients: Vec<Client>,
     frozen_until: Vec<catena_types::Moment>,
     faulty: bool,
-    has_restarts: bool,
+    extra: Extra,
+    images: Images,
     traced: bool,
 }
 
 impl World {
-    fn new(seed: u64, has_restarts: bool) -> Self {
+    fn new(seed: u64, extra: Extra) -> Self {
         let (store, now) = (Store::default(), later(Time::default(), Duration::from_secs(100)));
         let mut random = StdRng::seed_from_u64(seed);
         let count = random.random_range(2..=4);
@@ -83,7 +95,8 @@ impl World {
             events: Vec::new(),
             chains: Chains::default(),
             faulty: true,
-            has_restarts,
+            extra,
+            images: Images::default(),
             traced: std::env::var_os("SEED").is_some(),
         }
     }
@@ -96,7 +109,13 @@ impl World {
         let client = self.random.random_range(0..self.clients.len());
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
-            _ if self.has_restarts && self.fault(150) => self.restart(client),
+            _ if self.extra == Extra::Restarts && self.fault(150) => self.restart(client),
+            _ if self.extra == Extra::Snapshots
+                && self.is_awake(client)
+                && self.random.random_ratio(1, 150) =>
+            {
+                self.clients[client].use_snapshots(self.faulty);
+            }
             _ if self.fault(500)
                 || self.clients[client].is_writing() && self.is_awake(client) && self.fault(100) =>
             {
@@ -143,9 +162,10 @@ impl World {
         let event = self.events.swap_remove(self.random.random_range(0..self.events.len()));
         let held_up = match &event {
             Event::Response(client, ..) => !self.is_awake(*client),
-            Event::Write(client, _) | Event::AppendWrite(client, ..) | Event::WriteLeased(client, _) => {
-                !self.is_awake(*client)
-            }
+            Event::Write(client, _)
+            | Event::CopyOnWrite(client, ..)
+            | Event::AppendWrite(client, ..)
+            | Event::WriteLeased(client, _) => !self.is_awake(*client),
             Event::Late(_) | Event::LateWrite(_) | Event::Echo(_) => {
                 self.faulty && !self.random.random_ratio(1, 20)
             }
@@ -169,6 +189,10 @@ impl World {
             }
             Event::Write(client, write) => {
                 let landed = self.chains.write(&write);
+                self.clients[client].written(landed);
+            }
+            Event::CopyOnWrite(client, frozen, write) => {
+                let landed = self.chains.copy_and_write(frozen, &write);
                 self.clients[client].written(landed);
             }
             Event::AppendWrite(client, ordered_by, write) if self.fault(40) => {
@@ -197,6 +221,9 @@ impl World {
     }
 
     fn ask(&mut self, client: Option<usize>, request: Request) {
+        if self.extra == Extra::Snapshots {
+            self.volume.raise_format_level(FormatLevel::NEWEST);
+        }
         self.tickets += 1;
         self.asked.insert(Ticket(self.tickets), client.map(|client| (client, request.clone())));
         self.volume.request(Ticket(self.tickets), request, self.now);
@@ -263,25 +290,27 @@ impl World {
     fn check(&mut self) {
         let tree = self.standby.tree();
         self.chains.check(tree);
+        self.images.check(tree, &self.chains, &mut self.clients[0]);
         for client in &mut self.clients {
             client.check(tree, &self.chains, self.now.moment);
         }
     }
 
     fn is_at_rest(&self) -> bool {
-        let Tree { orphans, garbage, reservations, range_leases, .. } = self.standby.tree();
+        let Tree { orphans, garbage, reservations, range_leases, snapshots, .. } = self.standby.tree();
         self.clients.iter().all(Client::is_at_rest)
             && (orphans.is_empty()
                 && garbage.is_empty()
                 && reservations.is_empty()
-                && range_leases.is_empty())
+                && range_leases.is_empty()
+                && snapshots.table.is_empty())
             && !self.chains.has_unreferenced_chunks(self.standby.tree())
             && self.standby.tree() == &self.volume.tree
     }
 }
 
-fn run(seed: u64, has_restarts: bool) {
-    let mut world = World::new(seed, has_restarts);
+fn run(seed: u64, extra: Extra) {
+    let mut world = World::new(seed, extra);
     (0..FAULTY_STEPS).for_each(|_| world.step());
     world.faulty = false;
     for _ in 0..MAX_CALM_STEPS {
@@ -301,20 +330,25 @@ fn run(seed: u64, has_restarts: bool) {
 
 #[test]
 fn no_client_ever_believes_what_is_not_so() {
-    run_seeds(1500, false);
+    run_seeds(1500, Extra::Nothing);
 }
 
 #[test]
 fn no_client_is_misled_when_clients_restart_and_take_over_their_sessions() {
-    run_seeds(150, true);
+    run_seeds(150, Extra::Restarts);
 }
 
-fn run_seeds(default_count: u64, has_restarts: bool) {
+#[test]
+fn a_snapshot_holds_what_had_returned_and_never_changes() {
+    run_seeds(100, Extra::Snapshots);
+}
+
+fn run_seeds(default_count: u64, extra: Extra) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
         number("SEED").map_or(0..number("SEEDS").unwrap_or(default_count), |seed| seed..seed + 1).collect();
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed, has_restarts)).is_err().then_some(seed);
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed, extra)).is_err().then_some(seed);
     let failed: Vec<_> = crate::worker::in_parallel(&seeds, threads, fails).into_iter().flatten().collect();
     assert!(failed.is_empty(), "replay these with SEED=n: {failed:?}");
 }
@@ -326,7 +360,7 @@ fn some_seed_catches_each_planted_bug() {
     for &bug in catena_types::sabotage::Bug::FOR_META_SIMULATION {
         let search = move || {
             bug.plant();
-            (0..1000).for_each(|seed| run(seed, false));
+            (0..1000).for_each(|seed| run(seed, Extra::Nothing));
         };
         assert!(std::thread::spawn(search).join().is_err(), "{bug:?} went unnoticed");
     }
