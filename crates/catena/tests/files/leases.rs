@@ -30,6 +30,10 @@ impl Chains {
         self.0.chain(chain).unwrap().members.iter().map(|member| member.address).collect()
     }
 
+    pub fn delete(&self, chain: ChainId, chunk: ChunkId) {
+        self.0.delete(chain, chunk, Epoch(u64::MAX), Deadline::default()).unwrap();
+    }
+
     pub fn chunks_of(&self, inode: InodeId) -> Vec<(ChainId, ChunkId)> {
         let on_chain = |chain| {
             let chunks = self.0.list(chain, None, 10_000, Deadline::default()).unwrap();

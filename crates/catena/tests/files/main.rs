@@ -8,6 +8,7 @@ mod compatibility;
 mod credentials;
 mod drives;
 mod faults;
+mod frozen_chunks;
 mod fsck;
 mod layouts;
 mod leases;

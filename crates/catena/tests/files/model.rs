@@ -15,7 +15,7 @@ use crate::cluster::{CHUNK, CREATOR, Cluster, File, assert_same, errno, pattern}
 
 const MAX_FILE_BYTES: usize = 3 * CHUNK;
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
@@ -32,7 +32,7 @@ fn length(random: &mut StdRng) -> usize {
     random.random_range(1..=most)
 }
 
-fn change_contents(random: &mut StdRng, file: &File, model: &mut Vec<u8>, step: u64) {
+pub fn change_contents(random: &mut StdRng, file: &File, model: &mut Vec<u8>, step: u64) {
     let (File { client, inode, handle }, size) = (file, model.len());
     let (at, length) = (offset(random, size), length(random));
     match random.random_range(0..20) {

@@ -4,6 +4,7 @@ mod access;
 mod appends;
 mod capacity;
 mod direct_appends;
+mod frozen_chunks;
 mod leases;
 mod namespace;
 mod proposals;

@@ -1,0 +1,118 @@
+//! Meta's own writes and deletions, in files that snapshots hold.
+
+use catena_types::{ChunkId, FormatLevel, Place};
+
+use super::*;
+use crate::volume::Work;
+use crate::volume::garbage::ORPHAN_GRACE;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
+
+/// A file of one chunk and ten bytes, its view in the snapshot "one", and its last chunk, which is on chain 1.
+fn frozen_file(rig: &mut Rig) -> (InodeId, InodeId, ChunkId) {
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make_written("file", CHUNK + 10);
+    let (directory, name, requester) = (ROOT, "one".into(), Requester::ROOT);
+    rig.call(A, Operation::CreateSnapshot { directory, name, requester }).unwrap();
+    let view =
+        [".snapshots", "one", "file"].iter().fold(ROOT, |parent, name| rig.lookup(parent, name).unwrap());
+    (inode, view, rig.volume.tree.inodes[&inode].layout.place(1).unwrap().chunk(inode, 1))
+}
+
+fn delete_snapshot(rig: &mut Rig) {
+    let (directory, name, requester) = (ROOT, "one".into(), Requester::ROOT);
+    rig.call(A, Operation::DeleteSnapshot { directory, name, requester }).unwrap();
+    rig.pass(2 * TICK);
+}
+
+fn remove(rig: &mut Rig, name: &str) {
+    rig.call(A, unlink(name)).unwrap();
+    rig.pass(2 * ORPHAN_GRACE);
+}
+
+/// Checks that the only job copies `length` bytes of `frozen`, and returns the place of a copy.
+fn copy_job(rig: &mut Rig, frozen: ChunkId, length: u32) -> Place {
+    rig.pass(2 * TICK);
+    let [Job { epoch, work, .. }] = &rig.jobs[..] else { panic!("{:?}", rig.jobs) };
+    assert!(
+        matches!(*work, Work::Copy { chunk, length: kept, .. } if (chunk, kept) == (frozen, length)),
+        "{work:?}"
+    );
+    Place { generation: epoch.0, chain: ChainId(7) }
+}
+
+#[test]
+fn a_truncated_frozen_chunk_is_copied_while_readers_wait_and_a_new_leader_copies_it_again() {
+    let mut rig = Rig::new();
+    let (inode, _, frozen) = frozen_file(&mut rig);
+    rig.call(A, truncate(inode, CHUNK + 4)).unwrap();
+    rig.send(A, acquire(inode, Want::Own));
+    let abandoned = copy_job(&mut rig, frozen, 4);
+    assert!(!rig.volume.is_garbage(abandoned.chain, abandoned.chunk(inode, 1)), "it may yet be bound");
+
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    let append = rig.send(A, Operation::Append { inode, bytes: vec![1].into() });
+    let copy = copy_job(&mut rig, frozen, 4);
+    assert!(rig.volume.is_garbage(abandoned.chain, abandoned.chunk(inode, 1)));
+    let read = rig.send(B, acquire(inode, Want::Read));
+    assert_eq!(rig.wait(read, 4 * TICK), None);
+    rig.finish(Ok([Run::single(1, copy)].into_iter().collect()));
+    assert!(matches!(&rig.jobs[0].work, Work::Write { bound, .. } if bound.place(1) == Some(copy)));
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(rig.answer(append), Some(Ok(Reply::Appended { offset: CHUNK + 4 })));
+    assert_eq!(info(rig.answer(read).unwrap()).grant.unwrap().1.place(1), Some(copy));
+    assert!(rig.garbage().is_empty() && !rig.volume.is_garbage(ChainId(1), frozen));
+
+    delete_snapshot(&mut rig);
+    assert_eq!((rig.garbage(), rig.volume.usage().retained_bytes), (vec![1], 0));
+}
+
+#[test]
+fn after_a_lost_owner_a_frozen_last_chunk_is_fenced_and_not_trimmed() {
+    let mut rig = Rig::new();
+    let (inode, _, frozen) = frozen_file(&mut rig);
+    assert!(rig.info(A, acquire(inode, Want::Own)).frozen_below > frozen.generation);
+    rig.peer(A).behaviour = Behaviour::Silent;
+    let read = rig.send(B, acquire(inode, Want::Read));
+    assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER + 2 * TICK), None);
+    assert!(matches!(&rig.jobs[0].work, Work::Repair { fence, trim: None } if fence.len() == 2));
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(mode(&info(rig.answer(read).unwrap())), LeaseMode::Cached);
+    rig.send(B, acquire(inode, Want::Own));
+    copy_job(&mut rig, frozen, 10);
+}
+
+#[test]
+fn chunks_and_fences_last_until_the_file_its_snapshot_and_its_restored_copy_are_all_gone() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut rig = Rig::new();
+        let (inode, view, frozen) = frozen_file(&mut rig);
+        let (parent, name) = (ROOT, "copy".into());
+        let copy = rig.info(A, Operation::RestoreFile { view, parent, name, inode: new_inode(Kind::File) });
+        assert_eq!(
+            (copy.attributes.size, copy.origins.inode(copy.inode, frozen.generation)),
+            (CHUNK + 10, inode)
+        );
+        let mut remain = [true; 3];
+        for user in order {
+            let chunks = [frozen, ChunkId::fence_of(inode)];
+            assert!(
+                rig.garbage().is_empty() && !chunks.iter().any(|&it| rig.volume.is_garbage(ChainId(1), it))
+            );
+            match user {
+                0 => remove(&mut rig, "file"),
+                1 => remove(&mut rig, "copy"),
+                _ => delete_snapshot(&mut rig),
+            }
+            remain[user] = false;
+            rig.fail_over();
+            [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+            let retained_bytes = if remain == [false, false, true] { CHUNK + 10 } else { 0 };
+            assert_eq!(rig.volume.usage().retained_bytes, retained_bytes, "{order:?}");
+        }
+        let page = rig.volume.garbage(Default::default(), usize::MAX);
+        assert!(page.chunks.len() == 2 && page.chunks[1].2 == frozen, "{order:?}");
+        assert!(rig.volume.is_garbage(ChainId(1), ChunkId::fence_of(inode)));
+        assert_eq!((rig.volume.usage().bytes, &rig.volume.tree.frozen), (0, &Default::default()));
+    }
+}
