@@ -6,14 +6,14 @@ use std::sync::atomic::AtomicBool;
 use catena_types::{Epoch, Layout};
 use parking_lot::Mutex;
 
-use super::dirty::{Dirty, Frozen, View};
+use super::dirty::{Dirty, Outgoing, View};
 use super::outbox::{ChunkBuffer, Outbox};
 use super::striping::Striping;
 
 /// A file's buffered writes, whichever right they are made under.
 pub(super) struct WriteBehind<'state> {
     pub epoch: Epoch,
-    pub outbox: &'state mut Outbox<Dirty, Arc<Frozen>>,
+    pub outbox: &'state mut Outbox<Dirty, Arc<Outgoing>>,
     pub sends: &'state Arc<Sends>,
     /// Has the chunks that were sent, committed or not.
     pub layout: &'state mut Layout,
@@ -26,9 +26,9 @@ pub(super) struct Sends {
     pub striping: Mutex<Striping>,
 }
 
-impl ChunkBuffer<Dirty, Arc<Frozen>> {
+impl ChunkBuffer<Dirty, Arc<Outgoing>> {
     /// Oldest first.
     pub(super) fn views(&self) -> impl Iterator<Item = View<'_>> {
-        self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
+        self.sending.iter().map(|outgoing| outgoing.view()).chain(self.dirty.iter().map(Dirty::view))
     }
 }

@@ -95,8 +95,8 @@ impl Dirty {
         self.runs = vec![self.extent()];
     }
 
-    pub fn freeze(self) -> Frozen {
-        Frozen {
+    pub fn into_outgoing(self) -> Outgoing {
+        Outgoing {
             start: self.start,
             window: self.window.freeze(),
             runs: self.runs,
@@ -106,14 +106,14 @@ impl Dirty {
 }
 
 /// Dirty bytes on their way to a chain.
-pub(crate) struct Frozen {
+pub(crate) struct Outgoing {
     start: u32,
     window: Bytes,
     runs: Vec<Range<u32>>,
     _credit: Option<Credit>,
 }
 
-impl Frozen {
+impl Outgoing {
     /// A whole chunk, whose bytes hold their own credit.
     pub fn whole(window: Bytes) -> Self {
         Self { start: 0, runs: vec![span(0, window.len())], window, _credit: None }
@@ -136,7 +136,7 @@ impl Frozen {
     }
 }
 
-/// What a reader needs of dirty bytes, frozen or not.
+/// What a reader needs of dirty bytes, outgoing or not.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
     start: u32,
@@ -211,7 +211,7 @@ mod tests {
 
             dirty.join_with_zeros();
             let extent = dirty.extent();
-            prop_assert!(dirty.freeze().bytes(&extent) == expected[within(0, &extent)]);
+            prop_assert!(dirty.into_outgoing().bytes(&extent) == expected[within(0, &extent)]);
             prop_assert!(budget.try_take(2 * CHUNK).is_some());
         }
     }

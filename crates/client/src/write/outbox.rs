@@ -1,5 +1,5 @@
 //! A pure state machine that decides when a writer may send each dirty chunk, and what its next commit must say. It
-//! never reads the bytes, which are `Dirty` while they can change and `Frozen` while they are sent.
+//! never reads the bytes, which are `Dirty` while they can change and `Outgoing` while they are sent.
 //!
 //! Invariants:
 //! - A chunk has at most one send in progress, so an overwrite waits until the chunk's chain is chosen. None
@@ -17,61 +17,65 @@ use catena_types::{ChainId, Epoch, Layout, Place};
 use super::race::Placed;
 
 /// One file's buffered chunks, and the chunks that it has placed since the last commit.
-pub struct Outbox<Dirty, Frozen> {
+pub struct Outbox<Dirty, Outgoing> {
     /// By chunk index.
-    pub buffers: BTreeMap<u64, ChunkBuffer<Dirty, Frozen>>,
+    pub buffers: BTreeMap<u64, ChunkBuffer<Dirty, Outgoing>>,
     bound: Layout,
     discarded: Vec<(u64, ChainId)>,
 }
 
 /// One chunk that is dirty, is being sent or is being read.
-pub struct ChunkBuffer<Dirty, Frozen> {
+pub struct ChunkBuffer<Dirty, Outgoing> {
     /// Written, and not yet sent.
     pub dirty: Option<Dirty>,
     /// The dirty bytes should be sent as soon as they may.
     pub is_due: bool,
     /// The bytes of the send in progress.
-    pub sending: Option<Frozen>,
+    pub sending: Option<Outgoing>,
     /// Reads in progress, which delay the next send.
     pub readers: u32,
 }
 
-impl<Dirty, Frozen> Default for Outbox<Dirty, Frozen> {
+impl<Dirty, Outgoing> Default for Outbox<Dirty, Outgoing> {
     fn default() -> Self {
         Self { buffers: BTreeMap::new(), bound: Layout::default(), discarded: Vec::new() }
     }
 }
 
-impl<Dirty, Frozen> Default for ChunkBuffer<Dirty, Frozen> {
+impl<Dirty, Outgoing> Default for ChunkBuffer<Dirty, Outgoing> {
     fn default() -> Self {
         Self { dirty: None, is_due: false, sending: None, readers: 0 }
     }
 }
 
-impl<Dirty, Frozen> ChunkBuffer<Dirty, Frozen> {
+impl<Dirty, Outgoing> ChunkBuffer<Dirty, Outgoing> {
     pub fn has_writes(&self) -> bool {
         self.dirty.is_some() || self.sending.is_some()
     }
 }
 
-impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
+impl<Dirty, Outgoing: Clone> Outbox<Dirty, Outgoing> {
     /// The bytes of the chunk's next send, if that is due and may begin. An idle chunk's buffer is removed.
-    pub fn begin_send(&mut self, index: u64, freeze: impl FnOnce(Dirty) -> Frozen) -> Option<Frozen> {
+    pub fn begin_send(
+        &mut self,
+        index: u64,
+        into_outgoing: impl FnOnce(Dirty) -> Outgoing,
+    ) -> Option<Outgoing> {
         let buffer = self.buffers.get_mut(&index).filter(|buffer| buffer.readers == 0)?;
         if !buffer.has_writes() {
             self.buffers.remove(&index);
             return None;
         }
         let may_begin = buffer.is_due && (buffer.sending.is_none() || Bug::OverwriteOvertakesRace.is_on());
-        let frozen = freeze(buffer.dirty.take_if(|_| may_begin)?);
-        (buffer.sending, buffer.is_due) = (Some(frozen.clone()), false);
-        Some(frozen)
+        let outgoing = into_outgoing(buffer.dirty.take_if(|_| may_begin)?);
+        (buffer.sending, buffer.is_due) = (Some(outgoing.clone()), false);
+        Some(outgoing)
     }
 
     /// Begins a send of bytes that were never dirty, for a chunk that has no buffer.
-    pub fn begin_first_send(&mut self, index: u64, frozen: Frozen) {
+    pub fn begin_first_send(&mut self, index: u64, outgoing: Outgoing) {
         let earlier =
-            self.buffers.insert(index, ChunkBuffer { sending: Some(frozen), ..ChunkBuffer::default() });
+            self.buffers.insert(index, ChunkBuffer { sending: Some(outgoing), ..ChunkBuffer::default() });
         assert!(earlier.is_none(), "chunk {index} is in use");
     }
 
@@ -92,7 +96,7 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
     }
 
     pub fn make_due(&mut self, indexes: Range<u64>) -> Vec<u64> {
-        let make_due = |(&index, buffer): (&u64, &mut ChunkBuffer<Dirty, Frozen>)| {
+        let make_due = |(&index, buffer): (&u64, &mut ChunkBuffer<Dirty, Outgoing>)| {
             buffer.is_due = buffer.dirty.is_some();
             index
         };
@@ -102,7 +106,7 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
     /// Whether the file's first chunk is dirty, and nothing else is in progress.
     pub fn has_only_first_chunk(&self) -> bool {
         let is_waiting =
-            |buffer: &ChunkBuffer<Dirty, Frozen>| buffer.dirty.is_some() && buffer.sending.is_none();
+            |buffer: &ChunkBuffer<Dirty, Outgoing>| buffer.dirty.is_some() && buffer.sending.is_none();
         self.buffers.len() == 1 && self.buffers.get(&0).is_some_and(is_waiting)
     }
 

@@ -140,7 +140,7 @@ impl Core {
         {
             // The send may have ended meanwhile, after the chain was read.
             let views =
-                sending.iter().map(|frozen| frozen.view()).chain(buffer.dirty.iter().map(Dirty::view));
+                sending.iter().map(|outgoing| outgoing.view()).chain(buffer.dirty.iter().map(Dirty::view));
             views.for_each(|view| view.overlay(piece.offset, into));
             buffer.readers -= 1;
             self.advance(inode, state, piece.index);

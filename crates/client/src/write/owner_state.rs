@@ -7,7 +7,7 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, AfterCommit, Commit};
 
 use super::behind::Sends;
-use super::dirty::{Dirty, Frozen};
+use super::dirty::{Dirty, Outgoing};
 use super::outbox::Outbox;
 
 /// One ownership of one file. Dropping it cancels the sends in progress.
@@ -19,7 +19,7 @@ pub(crate) struct Owner {
     /// Frozen chunks that no commit has replaced yet. Their copies need quota, since snapshots keep the originals.
     pub(super) copied_bytes: u64,
     pub(super) sends: Arc<Sends>,
-    pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
+    pub(super) outbox: Outbox<Dirty, Arc<Outgoing>>,
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.

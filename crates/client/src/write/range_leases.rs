@@ -10,7 +10,7 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::Publication;
 
 use super::behind::{Sends, WriteBehind};
-use super::dirty::{Dirty, Frozen};
+use super::dirty::{Dirty, Outgoing};
 use super::outbox::Outbox;
 use crate::piece::Piece;
 
@@ -18,7 +18,7 @@ use crate::piece::Piece;
 pub(crate) struct RangeLeases {
     pub(super) epoch: Epoch,
     pub(super) chunks: BTreeMap<u64, Written>,
-    pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
+    pub(super) outbox: Outbox<Dirty, Arc<Outgoing>>,
     pub(super) sends: Arc<Sends>,
     /// The chunks that have been sent and not yet published.
     pub(super) placed: Layout,

@@ -8,7 +8,7 @@ use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
 use super::behind::Sends;
-use super::dirty::Frozen;
+use super::dirty::Outgoing;
 use super::hedging::Hedging;
 use super::stalls::Stalls;
 use crate::budget::Budget;
@@ -59,7 +59,7 @@ pub(super) struct Send {
     pub index: u64,
     /// `None` for a hole.
     pub chunk: Option<StoredChunk>,
-    pub bytes: Arc<Frozen>,
+    pub bytes: Arc<Outgoing>,
     pub sends: Arc<Sends>,
 }
 

@@ -10,7 +10,7 @@ use catena_types::{Buffer, CHUNK_BYTES, Moment, Patch, Payload};
 use catena_wire::{Bulk, Processor};
 
 use super::behind::WriteBehind;
-use super::dirty::{Dirty, Frozen};
+use super::dirty::{Dirty, Outgoing};
 use super::outbox::may_move;
 use super::race::Placed;
 use super::range_leases::RangeLeases;
@@ -76,27 +76,27 @@ impl Core {
         index: u64,
         bytes: Bytes,
     ) {
-        let frozen = Arc::new(Frozen::whole(bytes));
-        state.write_behind().expect("the caller may buffer").outbox.begin_first_send(index, frozen.clone());
-        self.start_send(inode, state, index, frozen);
+        let outgoing = Arc::new(Outgoing::whole(bytes));
+        state.write_behind().expect("the caller may buffer").outbox.begin_first_send(index, outgoing.clone());
+        self.start_send(inode, state, index, outgoing);
     }
 
     /// Starts the chunk's next send if it is due and may begin. Removes the chunk's buffer if it is idle.
     pub(super) fn advance(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64) {
         let Some(WriteBehind { outbox, layout, .. }) = state.write_behind() else { return };
         let place = layout.place(index);
-        let freeze = |mut dirty: Dirty| {
+        let into_outgoing = |mut dirty: Dirty| {
             if place.is_none() {
                 dirty.join_with_zeros();
             }
-            Arc::new(dirty.freeze())
+            Arc::new(dirty.into_outgoing())
         };
-        let Some(bytes) = outbox.begin_send(index, freeze) else { return };
+        let Some(bytes) = outbox.begin_send(index, into_outgoing) else { return };
         self.start_send(inode, state, index, bytes);
     }
 
     /// For a send that the outbox has begun.
-    fn start_send(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64, bytes: Arc<Frozen>) {
+    fn start_send(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64, bytes: Arc<Outgoing>) {
         let WriteBehind { epoch, sends, layout, .. } = state.write_behind().expect("the bytes were buffered");
         self.writes.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
         let (place, sends) = (layout.place(index), sends.clone());
