@@ -169,6 +169,9 @@ impl Core {
             // again.
             _ => return Err(Errno::STALE.into()),
         }
+        if options.write && state.is_immutable {
+            return Err(meta::Error::Immutable.into());
+        }
         if options.truncate {
             let changes = meta::AttributeChanges { size: Some(0), ..Default::default() };
             Guard::unlocked(state, || self.change_attributes(inode, changes))?;

@@ -81,6 +81,8 @@ pub(crate) struct State {
     pub attributes: meta::Attributes,
     /// A symlink's target.
     pub target: Option<Bytes>,
+    /// Meta has said that this is a view in a snapshot.
+    pub is_immutable: bool,
     pub unlinked: bool,
     /// Spares the inode one round of eviction.
     pub recently_used: bool,
@@ -175,6 +177,7 @@ impl State {
             remember_until: 0,
             attributes,
             target: None,
+            is_immutable: false,
             unlinked: false,
             recently_used: true,
             has_task: false,
@@ -217,6 +220,12 @@ impl State {
         Some(self.frozen.locate(self.id, index, self.layout.place(index)?))
     }
 
+    /// Whether meta keeps nothing for this client about the inode, so that it needs no release and no claim. A
+    /// directory may be a snapshot's root, which has a names lease.
+    pub fn is_unknown_to_meta(&self) -> bool {
+        self.is_immutable && !self.is_directory() && self.opens == 0 && !self.locks.holds_any()
+    }
+
     pub fn is_shared(&self) -> bool {
         matches!(self.mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_))
     }
@@ -241,7 +250,7 @@ impl State {
     /// Whether the size and the modification time are exact.
     pub fn knows_contents(&self) -> bool {
         match self.mode {
-            LeaseMode::Cached => !self.is_directory() || Moment::now() < self.expires,
+            LeaseMode::Cached => !self.is_directory() || self.is_immutable || Moment::now() < self.expires,
             LeaseMode::Owned(_) => true,
             LeaseMode::None | LeaseMode::SharedRead | LeaseMode::SharedWrite(_) => false,
         }
@@ -296,6 +305,7 @@ impl State {
         }
         self.serial = info.serial;
         self.held = true;
+        self.is_immutable = info.is_immutable;
         self.recently_used = true;
         self.names |= info.names;
         self.unlinked |= info.attributes.links == 0;
@@ -389,6 +399,9 @@ impl State {
 
     /// What to reclaim from a new leader. What is not claimed is given up.
     pub fn claim(&mut self, inode: InodeId) -> Option<Claim> {
+        if self.is_unknown_to_meta() {
+            return None;
+        }
         if self.is_directory() {
             self.end_mode();
         }

@@ -156,7 +156,8 @@ impl InodeCache {
                 let mut state = inode.state.lock();
                 let is_wanted = (excess > 0 || volume.is_some()) && state.held && !state.is_in_use();
                 if is_wanted && !std::mem::take(&mut state.recently_used) {
-                    releases.push(self.forget(inode, &mut state));
+                    let release = self.forget(inode, &mut state);
+                    releases.extend((!state.is_unknown_to_meta()).then_some(release));
                     excess = excess.saturating_sub(1);
                     volume.into_iter().for_each(|position| by_volume[position].1 -= 1);
                     by_volume.retain(|(_, excess)| *excess > 0);

@@ -9,8 +9,8 @@
 //!
 //! The thread that receives a request serves it and replies; nothing is handed over. `workers` keeps one
 //! ready however many are blocked, `memory` bounds what they hold, `calls` lets signals reach them, and
-//! `adapter` translates. The kernel caches nothing but mapped pages: all other caching is the client's,
-//! under leases. What users may rely on is in `docs/semantics.md`.
+//! `adapter` translates. Outside snapshots, the kernel caches only mapped pages and the targets of symlinks: all other
+//! caching is the client's, under leases. What users may rely on is in `docs/semantics.md`.
 
 mod adapter;
 mod calls;

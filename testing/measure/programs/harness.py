@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import multiprocessing
 import pathlib
+import subprocess
 import time
 
 MIB = 1 << 20
@@ -21,6 +22,27 @@ class Place:
     scale: float
     # A fraction of the full rate of DLIO's workloads, or None for the heaviest that the local disk sustains.
     dlio_load: float | None
+    # The `catena` binary, if the data is to be read from a snapshot.
+    catena: pathlib.Path | None = None
+    # Whether to read that snapshot through a bind mount, as a container would.
+    binds: bool = False
+
+    @contextlib.contextmanager
+    def published(self):
+        """Gives the directory from which to read what has been written."""
+        with contextlib.ExitStack() as undo:
+            read = self.read
+            if self.catena:
+                subprocess.run([self.catena, "snapshot", "create", self.written, "data"], check=True)
+                undo.callback(subprocess.run, [self.catena, "snapshot", "delete", self.written, "data"])
+                read = read / ".snapshots" / "data"
+            if self.binds:
+                bound = self.local / "bound"
+                bound.mkdir()
+                subprocess.run(["mount", "--bind", read, bound], check=True)
+                undo.callback(subprocess.run, ["umount", "--lazy", bound])
+                read = bound
+            yield read
 
     def scaled(self, amount):
         return max(1, int(amount * self.scale))

@@ -37,6 +37,7 @@ def run(name, options):
         with tempfile.TemporaryDirectory() as local:
             read = options.read_mount / written.name
             place = Place(written, read, pathlib.Path(local), options.scale, options.dlio_load)
+            place.catena, place.binds = options.snapshot, options.bind
             figures = PROGRAMS[name](place)
     finally:
         shutil.rmtree(written, ignore_errors=True)
@@ -71,6 +72,13 @@ def main():
         metavar="FRACTION",
         help="of DLIO's full rate (default: the heaviest at which the local disk keeps accelerators 95%% busy)",
     )
+    parser.add_argument(
+        "--snapshot",
+        type=mount,
+        metavar="CATENA",
+        help="have memmap-per-batch, image-folder and import-torch read from a snapshot, taken with this binary",
+    )
+    parser.add_argument("--bind", action="store_true", help="have those three read through a bind mount")
     parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
     options = parser.parse_args()
     for name in options.only:

@@ -16,8 +16,8 @@ def write_tokens(place, mib):
     return tokens
 
 
-def map_tokens(place):
-    return numpy.memmap(place.read / "tokens", dtype=numpy.uint16, mode="r")
+def map_tokens(directory):
+    return numpy.memmap(directory / "tokens", dtype=numpy.uint16, mode="r")
 
 
 def read_samples(mapped, tokens, starts):
@@ -29,7 +29,7 @@ def read_samples(mapped, tokens, starts):
 def warm_memmap(place):
     """Samples a memmap whose pages are all present: alone, and beside a process that keeps opening it."""
     tokens = write_tokens(place, place.scaled(256))
-    mapped = map_tokens(place)
+    mapped = map_tokens(place.read)
     require(numpy.array_equal(mapped, tokens), "the tokens differ")
 
     def samples_per_second():
@@ -60,12 +60,13 @@ def memmap_per_batch(place):
         len(tokens) - TOKENS_IN_SAMPLE, size=(place.scaled(BATCHES), SAMPLES_IN_BATCH)
     )
     figures = {"MiB used in a pass": batches.size * TOKENS_IN_SAMPLE * tokens.itemsize / MIB}
-    for name in ["first", "second"]:
-        with measured() as cost:
-            for batch in batches:
-                read_samples(map_tokens(place), tokens, batch)
-        figures[f"{name} pass, samples/s"] = batches.size / cost.seconds
-        figures[f"{name} pass, MiB fetched"] = cost.fetched_mib
+    with place.published() as read:
+        for name in ["first", "second"]:
+            with measured() as cost:
+                for batch in batches:
+                    read_samples(map_tokens(read), tokens, batch)
+            figures[f"{name} pass, samples/s"] = batches.size / cost.seconds
+            figures[f"{name} pass, MiB fetched"] = cost.fetched_mib
     return figures
 
 

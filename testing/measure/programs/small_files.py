@@ -42,14 +42,15 @@ def image_folder(place):
     import torchvision
 
     total = write_images(place.written / "images", place.scaled(IMAGES))
-    with measured() as listing:
-        images = torchvision.datasets.ImageFolder(place.read / "images", torchvision.transforms.PILToTensor())
-    figures = {"listing, seconds": listing.seconds}
-    for name in ["first", "second"]:
-        with measured() as epoch:
-            loader = torch.utils.data.DataLoader(images, batch_size=64, shuffle=True, num_workers=4)
-            require(sum(int(batch.numpy().sum()) for batch, _ in loader) == total, "the pixels differ")
-        figures[f"{name} epoch, seconds"] = epoch.seconds
+    with place.published() as read:
+        with measured() as listing:
+            images = torchvision.datasets.ImageFolder(read / "images", torchvision.transforms.PILToTensor())
+        figures = {"listing, seconds": listing.seconds}
+        for name in ["first", "second"]:
+            with measured() as epoch:
+                loader = torch.utils.data.DataLoader(images, batch_size=64, shuffle=True, num_workers=4)
+                require(sum(int(batch.numpy().sum()) for batch, _ in loader) == total, "the pixels differ")
+            figures[f"{name} epoch, seconds"] = epoch.seconds
     return figures
 
 
@@ -60,13 +61,14 @@ def import_torch(place):
     # torch's libraries look for NVIDIA's next to their own directory.
     (place.written / "nvidia").symlink_to(installed.parent / "nvidia")
     figures, program = {}, "import torch; print(torch.__file__, int(torch.arange(5).sum()))"
-    for name in ["first", "second"]:
-        with measured() as cost:
-            output = run(
-                sys.executable, "-c", program, env={**os.environ, "PYTHONPATH": str(place.read)}, text=True
-            )
-        require(output == f"{place.read}/torch/__init__.py 10\n", f"torch printed {output}")
-        figures[f"{name} import, seconds"] = cost.seconds
+    with place.published() as read:
+        for name in ["first", "second"]:
+            with measured() as cost:
+                output = run(
+                    sys.executable, "-c", program, env={**os.environ, "PYTHONPATH": str(read)}, text=True
+                )
+            require(output == f"{read}/torch/__init__.py 10\n", f"torch printed {output}")
+            figures[f"{name} import, seconds"] = cost.seconds
     return figures
 
 

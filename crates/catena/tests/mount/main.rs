@@ -11,6 +11,7 @@ mod page_cache;
 mod permissions;
 mod removals;
 mod renames;
+mod snapshot_caching;
 mod stale_size;
 mod subdirectories;
 mod successors;

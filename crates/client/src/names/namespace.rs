@@ -22,8 +22,13 @@ impl Client {
     /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
     pub fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         let (inode, attributes) = self.core.lookup(parent, name)?;
-        // The kernel truncates a file's mappings to whatever size it is told, so an open file's size must be exact.
-        if attributes.kind == Kind::File && inode.state.lock().opens > 0 {
+        let state = inode.state.lock();
+        let (is_immutable, is_open) = (state.is_immutable, state.opens > 0);
+        drop(state);
+        if is_immutable {
+            self.core.learn_whether_immutable(parent)?;
+        } else if attributes.kind == Kind::File && is_open {
+            // The kernel truncates a file's mappings to whatever size it is told, so an open file's size must be exact.
             return Ok(Attributes::new(inode.id, &self.core.status(&inode)?));
         }
         Ok(attributes)

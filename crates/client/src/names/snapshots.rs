@@ -1,11 +1,31 @@
 //! The calls that create, delete and list a directory's snapshots. A snapshot is read with the ordinary calls.
 
-use catena_types::InodeId;
-use catena_wire::meta::{Operation, Reply, Requester, SnapshotInfo, VolumeId};
+use std::sync::Arc;
 
+use catena_types::InodeId;
+use catena_wire::meta::{Operation, Reply, Requester, SnapshotInfo, VolumeId, Want};
+
+use crate::client::Core;
 use crate::{Client, Error, Result};
 
+impl Core {
+    /// For a directory in which a view was found: it is either a view too, or `.snapshots`. A caller that caches the
+    /// directory's attributes for good would never ask for them again.
+    pub fn learn_whether_immutable(self: &Arc<Self>, directory: InodeId) -> Result<()> {
+        let directory = self.inode(directory)?;
+        let mut state = directory.state.lock();
+        state.recently_used = true;
+        if state.held { Ok(()) } else { self.lease(&directory, &mut state, Want::Name) }
+    }
+}
+
 impl Client {
+    /// Whether the inode is known to be in a snapshot, so that whatever is read from it may be cached for ever. This
+    /// never asks meta, so call it after the lookup, `getattr` or `open`.
+    pub fn is_immutable(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().is_immutable)
+    }
+
     /// Takes a snapshot of the tree below `directory`, which then appears as `.snapshots/NAME` there. It holds every
     /// write that has returned on any host, synced or not. `by` must be the directory's owner, or root.
     pub fn create_snapshot(&self, by: Requester, directory: InodeId, name: &[u8]) -> Result<()> {

@@ -25,7 +25,7 @@ pub fn attr_reply(attributes: Attributes) -> Vec<u8> {
     encode(AttrOut { attr: attr(attributes), ..AttrOut::default() })
 }
 
-fn attr(attributes: Attributes) -> Attr {
+pub fn attr(attributes: Attributes) -> Attr {
     let [(atime, atime_ns), (mtime, mtime_ns), (ctime, ctime_ns)] =
         [attributes.accessed, attributes.modified, attributes.changed].map(split_time);
     Attr {

@@ -50,7 +50,10 @@ impl Adapter {
             self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
         }
         let mut open = opened(handle);
-        if self.client.has_current_pages(inode) {
+        if self.client.is_immutable(inode) {
+            open.open_flags =
+                self.view_open_flags(inode, request).inspect_err(|_| drop(self.client.release(handle)))?;
+        } else if self.client.has_current_pages(inode) {
             open.open_flags |= abi::FOPEN_KEEP_CACHE;
         }
         Ok(open)
@@ -84,6 +87,9 @@ impl Adapter {
         }
         let (inode, bytes) =
             (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
+        if self.is_small_view(inode)? {
+            return read(ReadKind::PageCache);
+        }
         self.client.note_pages(inode);
         self.windows.note_page_read(node, bytes.clone());
         let filled = self.files.read_pages(node, bytes, || read(ReadKind::PageCache))?;

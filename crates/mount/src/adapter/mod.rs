@@ -2,10 +2,11 @@
 //!
 //! The kernel checks permissions (`default_permissions`), against attributes that it must fetch each
 //! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
-//! comes here whatever size the kernel believes the file to have.
+//! comes here whatever size the kernel believes the file to have. Snapshots are the exception: see [`immutable`].
 
 mod attributes;
 mod data;
+mod immutable;
 mod locks;
 mod names;
 mod privileges;
@@ -91,7 +92,7 @@ impl Adapter {
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_pages(node))?;
         let adapter = Self {
-            leftovers: Arc::new(Leftovers::new(client.clone(), files.clone())),
+            leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device)),
             client,
             nodes: files.nodes(),
             files,
@@ -104,7 +105,7 @@ impl Adapter {
             lock_waiters: AtomicUsize::new(0),
             records,
         };
-        adapter.take_over(device).inspect_err(|_| table.close())?;
+        adapter.take_over().inspect_err(|_| table.close())?;
         Ok(adapter)
     }
 
@@ -211,9 +212,12 @@ impl Adapter {
 
             opcode::GETATTR => {
                 self.nodes.note_getattr(inode, node, header.pid);
-                self.files
-                    .getattr(node, header.pid, || client.getattr(inode).errno())
-                    .map(attributes::attr_reply)
+                let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
+                Ok(if client.is_immutable(inode) {
+                    immutable::attr_reply(found)
+                } else {
+                    attributes::attr_reply(found)
+                })
             }
             opcode::SETATTR => self.setattr(node, header, arguments.take()?),
             opcode::STATFS => self.statfs(inode),

@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::data::opened;
-use super::{Adapter, ToErrno, encode};
+use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn, opcode,
@@ -40,11 +40,17 @@ impl Adapter {
     }
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, parent, name, |dentry| {
+        let reply = self.entry(header, parent, name, |dentry| {
             let found = self.client.lookup(dentry.parent, name);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             found
-        })
+        });
+        match reply {
+            Err(Errno::NOENT) if self.client.is_immutable(InodeId(header.node)) => {
+                Ok(immutable::absent_reply())
+            }
+            reply => reply,
+        }
     }
 
     pub(super) fn mkdir(
@@ -97,6 +103,9 @@ impl Adapter {
         fetched_after: Instant,
     ) -> Vec<u8> {
         let Attributes { inode, kind, .. } = attributes;
+        if self.client.is_immutable(inode) {
+            return self.view_entry_reply(dentry.parent, attributes);
+        }
         if kind == Kind::Directory {
             let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
             return entry_reply(self.nodes.select_directory_node(inode, dentry, thread), attributes);
@@ -215,8 +224,11 @@ impl Adapter {
     }
 
     pub(super) fn opendir(&self, inode: InodeId) -> Result<Vec<u8>> {
-        let Handle(handle) = self.client.opendir(inode).errno()?;
-        Ok(encode(OpenOut { handle, ..OpenOut::default() }))
+        let handle = self.client.opendir(inode).errno()?;
+        if self.client.is_immutable(inode) {
+            return Ok(encode(immutable::opened_directory(handle)));
+        }
+        Ok(encode(OpenOut { handle: handle.0, ..OpenOut::default() }))
     }
 
     pub(super) fn readdir(&self, request: TransferIn) -> Result<Vec<u8>> {

@@ -7,6 +7,7 @@
 //! | A file's sizes and access | What they were before or after each unanswered call | Exact |
 //! | Pages | Dropped, as their leases are gone | Dropped |
 //! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |
+//! | What the kernel caches of snapshots | Kept | Kept |
 //! | Watched names | Lost, so a rename or a removal can fail with `ESTALE` | Exact |
 //! | Read-ahead windows | Learned again | Kept |
 
@@ -51,12 +52,12 @@ impl Adapter {
     }
 
     /// Starts the work that waits for requests to be served, and so must not hold up the start.
-    pub(super) fn take_over(&self, device: Arc<Device>) -> anyhow::Result<()> {
+    pub(super) fn take_over(&self) -> anyhow::Result<()> {
         self.baselines.free_all_unless(|inode| self.client.is_open_for_writing(inode));
         self.files.with_pages().into_iter().for_each(|node| self.client.drop_pages(self.nodes.inode(node)));
         if !self.nodes.is_empty() || !self.leftovers.handles.lock().is_empty() {
             let leftovers = self.leftovers.clone();
-            std::thread::Builder::new().name("leftovers".into()).spawn(move || leftovers.sweep(&device))?;
+            std::thread::Builder::new().name("leftovers".into()).spawn(move || leftovers.sweep())?;
         }
         Ok(())
     }
@@ -67,6 +68,7 @@ impl Adapter {
 /// still has. An open file keeps its node, so a handle on an inode that has no node is a leftover.
 pub struct Leftovers {
     client: Client,
+    device: Arc<Device>,
     files: Arc<Files>,
     nodes: Arc<Nodes>,
     /// Every inherited handle. Numbers are not reused, so releasing one that the kernel has released does nothing.
@@ -74,26 +76,27 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    pub fn new(client: Client, files: Arc<Files>) -> Self {
+    pub fn new(client: Client, files: Arc<Files>, device: Arc<Device>) -> Self {
         let mut handles = HashMap::<_, Vec<_>>::new();
         client
             .open_handles()
             .into_iter()
             .for_each(|(handle, inode, _)| handles.entry(inode).or_default().push(handle));
-        Self { client, nodes: files.nodes(), files, handles: Mutex::new(handles) }
+        Self { client, device, nodes: files.nodes(), files, handles: Mutex::new(handles) }
     }
 
     /// Releases the inherited handles on `inode`, unless the kernel still has it.
     pub fn release_handles(&self, inode: InodeId) {
-        let mut handles = self.handles.lock();
-        if handles.contains_key(&inode) && !self.nodes.has_any(inode) {
-            let unused = handles.remove(&inode).unwrap_or_default();
-            drop(handles);
+        let has_handles = self.handles.lock().contains_key(&inode);
+        // The node of a view is not recorded, so only the kernel knows of it.
+        if has_handles && !self.nodes.has_any(inode) && !self.device.has_node(inode.0) {
+            let unused = self.handles.lock().remove(&inode).unwrap_or_default();
             unused.into_iter().for_each(|handle| drop(self.client.release(handle)));
         }
     }
 
-    fn sweep(&self, device: &Device) {
+    fn sweep(&self) {
+        let device = &self.device;
         let settle = || (0..SETTLING_STEPS).for_each(|_| std::thread::sleep(SETTLING_STEP));
         settle();
         let mut absent = self.nodes.inherited();

@@ -61,6 +61,7 @@ pub mod capability {
     pub const ASYNC_DIO: u64 = 1 << 15;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
     pub const MAX_PAGES: u64 = 1 << 22;
+    pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
@@ -82,6 +83,8 @@ pub mod set {
 
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
+pub const FOPEN_CACHE_DIR: u32 = 1 << 3;
+pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 pub const FOPEN_PARALLEL_DIRECT_WRITES: u32 = 1 << 6;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 /// Set on reads for a caller's own buffer, and not on those that fill the page cache.
@@ -122,8 +125,8 @@ structures! {
         inode: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,
         ctime_ns: u32, mode: u32, links: u32, uid: u32, gid: u32, device: u32, block_size: u32, _flags: u32,
     }
-    EntryOut = 128 { node: u64, _generation: u64, _timeouts: [u64; 3], attr: Attr }
-    AttrOut = 104 { _timeout: [u64; 2], attr: Attr }
+    EntryOut = 128 { node: u64, _generation: u64, entry_seconds: u64, attr_seconds: u64, _nanoseconds: u64, attr: Attr }
+    AttrOut = 104 { attr_seconds: u64, _nanoseconds: u64, attr: Attr }
     SetattrIn = 88 {
         valid: u32, _pad: u32, handle: u64, size: u64, _lock_owner: u64, atime: i64, mtime: i64, _ctime: i64,
         atime_ns: u32, mtime_ns: u32, _ctime_ns: u32, mode: u32, _unused: u32, uid: u32, gid: u32, _end: u32,

@@ -48,7 +48,7 @@ pub struct Dentry {
     pub name: Box<[u8]>,
 }
 
-/// Every node that the kernel has not forgotten, but for the root.
+/// Every node that the kernel has not forgotten, but for the root and the views in snapshots.
 #[derive(Default)]
 pub struct Nodes {
     table: Mutex<Table>,

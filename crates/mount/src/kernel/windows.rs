@@ -23,6 +23,8 @@ const WIDE_WINDOW_BYTES: u64 = 256 << 10;
 const LONG_RUN_BYTES: u64 = 8 * WIDE_WINDOW_BYTES;
 /// Bounds the weight of one scan of a whole file.
 const MAX_MEAN_RUN_BYTES: u64 = 4 * LONG_RUN_BYTES;
+/// Beyond this many files, everything is learned again.
+const MAX_FILES: usize = 65_536;
 const RECENT_RUNS: usize = 32;
 const MIN_RUNS_TO_NARROW: u64 = 16;
 /// How long the setting is not narrowed after an `open`, whose caller has yet to wake and copy it.
@@ -114,7 +116,15 @@ impl ReadAheadWindows {
     }
 
     pub fn note_page_read(&self, node: u64, read: Range<u64>) {
-        self.faults.lock().entry(node).or_default().note(read);
+        let mut faults = self.faults.lock();
+        if faults.len() > MAX_FILES {
+            faults.clear();
+        }
+        faults.entry(node).or_default().note(read);
+    }
+
+    pub fn has_page_reads(&self, node: u64) -> bool {
+        self.faults.lock().contains_key(&node)
     }
 
     pub fn forget(&self, node: u64) {

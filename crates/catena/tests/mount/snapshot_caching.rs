@@ -1,0 +1,67 @@
+//! The kernel caches what is in a snapshot, and that never gives a wrong answer.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::{FileExt, symlink};
+use std::sync::mpsc::channel;
+
+use catena_lab::Kind;
+use catena_mount::snapshots;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{LIMIT, MIB, eventually, lab};
+
+#[test]
+fn a_snapshot_is_served_by_the_kernel_and_its_name_can_be_used_again() {
+    let (lab, here, there) = lab();
+    let (root, mount) = (here.join(".snapshots/s"), Kind::Mount.node(0));
+    fs::create_dir(&there).unwrap();
+    let directory = File::open(&there).unwrap();
+    let fill = |byte: u8| {
+        fs::write(there.join("small"), [byte; 100]).unwrap();
+        fs::write(there.join("large"), vec![byte; 2 * MIB]).unwrap();
+    };
+    fill(1);
+    symlink("small", there.join("link")).unwrap();
+    snapshots::create(&directory, b"s").unwrap();
+    fill(2);
+    fs::write(there.join("later"), "").unwrap();
+
+    let refusal = File::options().write(true).open(root.join("small")).unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::ReadOnlyFilesystem);
+    let [top, small, large] = ["", "small", "large"].map(|name| File::open(root.join(name)).unwrap());
+    let use_caches = || {
+        let (mut bytes, flags) = ([0; 200], rustix::fs::AtFlags::empty());
+        assert_eq!((small.read_at(&mut bytes, 0).unwrap(), bytes[99]), (100, 1));
+        assert_eq!(rustix::fs::statat(&top, "link", flags).unwrap().st_size, 100);
+        assert_eq!(rustix::fs::statat(&top, "later", flags).unwrap_err(), rustix::io::Errno::NOENT);
+    };
+    use_caches();
+    lab.crash(mount).unwrap();
+    use_caches();
+    let server = Pid::from_raw(lab.process_id(mount).unwrap() as i32).unwrap();
+    kill_process(server, Signal::STOP).unwrap();
+    std::thread::scope(|scope| {
+        let (done, finished) = channel();
+        scope.spawn(move || (use_caches(), done.send(())));
+        let outcome = finished.recv_timeout(LIMIT);
+        kill_process(server, Signal::CONT).unwrap();
+        outcome.expect("the kernel asked the stopped mount");
+    });
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 3);
+    let mut byte = [0];
+    assert_eq!((large.read_at(&mut byte, 0).unwrap(), byte), (1, [1]));
+
+    snapshots::delete(&directory, b"s").unwrap();
+    snapshots::create(&directory, b"s").unwrap();
+    assert_eq!(fs::read(root.join("small")).unwrap(), [2; 100]);
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 4);
+    assert!(root.join("later").exists());
+    // Only `O_DIRECT` gets past the client's cache, to the chunks that are being freed.
+    rustix::fs::fcntl_setfl(&large, rustix::fs::OFlags::DIRECT).unwrap();
+    let mut bytes = vec![0; MIB];
+    eventually(|| {
+        let outcome = large.read_at(&mut bytes, MIB as u64);
+        outcome.inspect(|&length| assert!(length == MIB && bytes.iter().all(|&byte| byte == 1))).is_err()
+    });
+}
