@@ -239,3 +239,24 @@ fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_
     order(&mut rig, B, inode, 2);
     assert_eq!(write_all(&mut rig), [1, 2]);
 }
+
+#[test]
+fn a_snapshot_waits_for_an_append_that_only_its_writer_remembers() {
+    let mut rig = Rig::with_snapshots();
+    let inode = rig.make_written("log", 10);
+    order(&mut rig, B, inode, 1);
+    write_all(&mut rig);
+    // This ends the write epoch, but leaves the file marked as appended to.
+    rig.call(A, truncate(inode, 11)).unwrap();
+    rig.store_is_up = false;
+    let kept = order(&mut rig, B, inode, 2);
+    rig.fail_over();
+    [A, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    let snapshot = rig.send(A, snapshots::create_snapshot(ROOT, "s"));
+    assert_eq!(rig.wait(snapshot, Duration::from_secs(2)), None);
+    rejoin_with(&mut rig, B, vec![kept]);
+    assert_eq!(write_all(&mut rig), [2]);
+    assert_eq!(rig.wait(snapshot, 2 * TICK), Some(Ok(Reply::Done)));
+    let root = rig.root_of(ROOT, "s");
+    assert_eq!(rig.size_in(root, "log"), 12);
+}

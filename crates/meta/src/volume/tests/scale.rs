@@ -101,8 +101,14 @@ fn snapshots_of_a_large_volume() {
         .step_by(FILES_PER_GROUP as usize)
         .for_each(|first| add_files(&mut rig, first..first + FILES_PER_GROUP));
     let record_bytes = rig.volume.tree.totals.record_bytes;
-    for name in ["first", "second", "third"] {
+    let steps = rig.volume.settings.snapshot_step_entries;
+    for (name, step) in [("first", steps), ("second", usize::MAX), ("third", steps)] {
+        rig.volume.settings.snapshot_step_entries = step;
+        rig.pass(TICK);
+        let began = Instant::now();
         let ticket = rig.send(B, create_snapshot(ROOT, name));
+        println!("first step of {step} entries: {:.1?}", began.elapsed());
+        rig.settle();
         time_ticks(&mut rig, "create", |rig| rig.replies.contains_key(&ticket));
     }
     println!("{} B a snapshot", (rig.volume.tree.totals.record_bytes - record_bytes) / 3);
@@ -119,5 +125,21 @@ fn snapshots_of_a_large_volume() {
     for name in ["first", "second", "third"] {
         rig.call(B, delete_snapshot(ROOT, name)).unwrap();
         time_ticks(&mut rig, "delete", |rig| rig.volume.tree.snapshots.first_deleted().is_none());
+    }
+}
+
+/// The worst case: the file is older than every snapshot and in none, so each change looks at all of them.
+#[test]
+#[ignore = "a measurement"]
+fn snapshots_of_another_tree() {
+    let mut rig = Rig::with_snapshots();
+    let (inode, tree) = (rig.make(ROOT, "file", Kind::File), rig.make(ROOT, "tree", Kind::Directory));
+    for taken in 0..=1000 {
+        if [0, 100, 1000].contains(&taken) {
+            let began = Instant::now();
+            (0..10_000).for_each(|size| rig.volume.update(inode, |record| record.size = size));
+            println!("{taken} snapshots: {:.1?} a change", began.elapsed() / 10_000);
+        }
+        rig.call(A, create_snapshot(tree, &taken.to_string())).unwrap();
     }
 }

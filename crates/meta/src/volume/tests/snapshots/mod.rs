@@ -68,7 +68,7 @@ impl Rig {
         self.info(client, create(parent, name, NewInode { wants_ownership: true, ..new_inode(Kind::File) }))
     }
 
-    fn size_in(&mut self, root: InodeId, name: &str) -> u64 {
+    pub fn size_in(&mut self, root: InodeId, name: &str) -> u64 {
         let view = self.lookup(root, name).unwrap();
         self.stat(view).size
     }
