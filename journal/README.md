@@ -100,6 +100,12 @@ that earlier entries use. These recur everywhere:
 | [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 
+## Snapshots
+
+| Entry | Subject |
+|---|---|
+| [Snapshots in meta](snapshots-in-meta.md) | Freezing a tree of a million files at one instant, without copying it or stalling the volume |
+
 ## Reading
 
 | Entry | Subject |
