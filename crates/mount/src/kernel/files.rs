@@ -132,7 +132,7 @@ impl Files {
         self.table.lock().get(&node).is_some_and(|file| file.state().sizes.rules_out_append_at(offset))
     }
 
-    /// What [`Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
+    /// What [`super::sizes::Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
     pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
         let Some(file) = table.get_mut(&node) else { return (Some(write.start), false) };
