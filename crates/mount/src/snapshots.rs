@@ -2,7 +2,7 @@
 //!
 //! A request is an `ioctl` whose buffer carries one encoded message each way. The kernel passes an `ioctl` on even if the
 //! mount, or a container's bind mount of it, is read-only. So a change needs a *permit*: the program first sets the
-//! extended attribute [`PERMIT_XATTR`] of the directory to a random number, which the kernel refuses on a read-only
+//! extended attribute `PERMIT_XATTR` of the directory to a random number, which the kernel refuses on a read-only
 //! mount. Nothing is stored. `setxattr` cannot carry the request itself, because it locks the directory until it returns.
 
 use std::hash::{BuildHasher, RandomState};
