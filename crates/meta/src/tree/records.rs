@@ -1,6 +1,5 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -178,7 +177,8 @@ pub struct Snapshot {
 pub struct Version {
     pub record: Record,
     pub layout: Layout,
-    pub xattrs: BTreeMap<Name, Bytes>,
+    /// In the order of their names.
+    pub xattrs: Vec<(Name, Bytes)>,
     pub origins: Origins,
 }
 

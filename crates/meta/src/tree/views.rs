@@ -79,7 +79,8 @@ impl Tree {
     pub fn visible_xattrs(&self, inode: InodeId) -> impl Iterator<Item = (&Name, &Bytes)> {
         let (member, version) = self.view(inode).map_or((inode, None), |view| (view.member, view.version));
         let live = version.is_none().then(|| self.xattrs_of(member));
-        version.into_iter().flat_map(|version| &version.xattrs).chain(live.into_iter().flatten())
+        let preserved = version.into_iter().flat_map(|version| &version.xattrs);
+        preserved.map(|(name, value)| (name, value)).chain(live.into_iter().flatten())
     }
 
     /// The `.snapshots` of a live directory that has snapshots.

@@ -11,6 +11,9 @@ use serde::de::{
     Visitor,
 };
 
+/// A snapshot's members are bytes that must be a Roaring bitmap. This begins one that holds a single 16-bit number.
+const BITMAP_HEADER: &[u8] = &[0x3a, 0x30, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0];
+
 /// The variant to take at each enum's path. Elsewhere it is the first.
 type Choices = BTreeMap<String, u32>;
 
@@ -123,7 +126,9 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_bytes(&[self.number("bytes")])
+        let is_bitmap = self.path.ends_with(":offsets");
+        let number = self.number("bytes");
+        visitor.visit_bytes(&if is_bitmap { [BITMAP_HEADER, &[number, 0]].concat() } else { vec![number] })
     }
 
     fn deserialize_unit<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
