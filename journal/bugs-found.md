@@ -157,3 +157,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Chaos with crashes: an `fsync` gave `EIO`, and the next `close` of its descriptor succeeded | The new serving process failed an `fsync` that had been in flight, without recording an error for the descriptor | [It repeats the `fsync`](crash-testing.md#what-it-found) | `catena-test chaos DIR --faults crash-in-failover` |
 | Chaos with crashes: a store that began just after a crash was dropped, with `EIO` | Another host had changed the same page, and the copy that a merge needs had died with the serving process | [The latest copies survive a crash](crash-testing.md#what-it-found) | `a_recent_copy_survives_two_crashes` |
 | The tracer of messages: a storage server would panic when it sent a joiner a range's digest | The new encoding has no 128-bit integers | [The digest is sent as two halves](wire-encoding.md#wrong-guesses), and the tracer refuses a bare `u128` | `a_digest_keeps_all_its_128_bits` |
+| A review of snapshots: a volume reached 479% of its quota, and no call failed | Punching or truncating into a frozen chunk copied it without asking for quota, and the copy could then be overwritten freely | The owner asks before it punches, and meta checks before a truncate or an append that needs a copy | `meta_copies_a_frozen_last_chunk_only_if_the_quota_has_room`, `copies_count_towards_the_quota` |
+| A review of snapshots: an ordinary user could get a writable file with another file's `security.` and `trusted.` attributes | Restoring a file copied every extended attribute, and made the caller its owner | Only root and the file's owner keep those attributes | `a_file_that_another_user_restores_loses_its_privileged_xattrs` |

@@ -127,6 +127,8 @@ fn a_lost_frozen_chunk_stays_an_error_and_copies_count_towards_the_quota() {
     file.sync();
     assert_eq!(used_bytes(&cluster), bytes.len() + CHUNK);
     assert_eq!(errno(client.write(file.handle, CHUNK as u64, b"refused")), Some(libc::EDQUOT));
+    let punch = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    assert_eq!(errno(client.fallocate(file.handle, CHUNK as u64, 1, punch)), Some(libc::EDQUOT));
     file.write(6, b" and patched");
     file.sync();
     cluster.printed("quota", &["--bytes=none"]);

@@ -8,7 +8,7 @@ use catena_wire::meta::{self, Want};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use super::range_of;
+use super::{quota, range_of};
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -53,7 +53,9 @@ impl Core {
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
-            if let Some(outcome) =
+            if let Some(allocated_bytes) = state.missing_quota_to_punch(&range) {
+                quota::ask(inode, &mut state, allocated_bytes)?;
+            } else if let Some(outcome) =
                 self.with_drained(inode, &mut state, |state| self.zero_drained_range(inode, state, &range))?
             {
                 return outcome;
@@ -86,6 +88,8 @@ impl Core {
                 piece.in_chunk().end == CHUNK_BYTES || piece.start() + u64::from(piece.length) == size,
             );
             if chunk.is_frozen() {
+                let copied_bytes = state.bytes_to_copy(chunk.id.index);
+                state.owner.iter_mut().for_each(|owner| owner.copied_bytes += copied_bytes);
                 return self.punch_frozen(inode, state, epoch, chunk, patch);
             }
             Guard::unlocked(state, || {

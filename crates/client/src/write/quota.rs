@@ -28,6 +28,15 @@ impl State {
         (needed > owner.quota_grant && (grown > allocated_bytes || copied > 0)).then_some(needed)
     }
 
+    /// As [`Self::missing_quota`], for punching a hole. Each frozen chunk that the hole touches is replaced by a new one.
+    pub(super) fn missing_quota_to_punch(&self, range: &Range<u64>) -> Option<u64> {
+        let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
+        let chunks = self.layout.slice(indexes(range));
+        let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy(index)).sum();
+        let needed = self.attributes.allocated_bytes.saturating_add(owner.copied_bytes + copied);
+        (needed > owner.quota_grant && copied > 0).then_some(needed)
+    }
+
     /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.
     pub(super) fn bytes_to_copy(&self, index: u64) -> u64 {
         let is_buffered = |owner: &Owner| owner.outbox.buffers.get(&index).is_some_and(|it| it.has_writes());

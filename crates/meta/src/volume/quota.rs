@@ -7,12 +7,12 @@
 //! Invariants:
 //! - Stored bytes and granted bytes together stay within the quota. Only an earlier leader's grants, grants
 //!   from before the quota was set, and writes in flight to shared files can take a volume over it.
-//! - A call that frees space is never refused for lack of space.
+//! - A call that frees space is never refused for lack of space. Truncating into a frozen chunk takes space.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_types::{ClientId, Epoch, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, UNLIMITED, Usage};
 
 use super::garbage::ORPHAN_GRACE;
@@ -20,6 +20,7 @@ use super::writing::indexes;
 use super::{Attempt, AttemptError, Settings, Volume};
 use crate::tree::Change;
 
+const CHUNK: u64 = CHUNK_BYTES as u64;
 /// An owner gets an eighth more than it needs, within these bounds, so that it seldom has to ask.
 const HEADROOM_BYTES: std::ops::RangeInclusive<u64> = 256 << 10..=64 << 20;
 /// Headroom is at most the free quota divided by this, so that idle owners cannot tie up all that is left.
@@ -171,6 +172,12 @@ impl Volume {
     /// Checks that the quota has room for this many more bytes.
     pub(super) fn check_quota_for(&self, bytes: u64) -> Result<(), Error> {
         if self.free_bytes().is_none_or(|free| bytes <= free) { Ok(()) } else { Err(self.refusal_of_bytes()) }
+    }
+
+    /// Checks the quota for the copy that a repair will make, if a file of this size ends inside a frozen chunk.
+    pub(super) fn check_quota_to_copy(&self, inode: InodeId, size: u64) -> Result<(), Error> {
+        let is_copied = self.tree.has_frozen_chunk(inode, size / CHUNK..size.div_ceil(CHUNK));
+        self.check_quota_for(if is_copied { size % CHUNK } else { 0 })
     }
 
     /// Raises an owner's quota grant to at least `needed`.

@@ -87,6 +87,9 @@ impl Volume {
         self.recall(inode, &[Right::Cached, Right::Owned], None)?;
         // Appends patch the chunks from the end of the file on. The repair leaves no frozen chunk there.
         if self.tree.has_frozen_chunk(inode, self.tree.end_index(inode)..u64::MAX) {
+            if self.tree.taint(inode) == Taint::Clean {
+                self.check_quota_to_copy(inode, self.tree.inodes[&inode].record.size)?;
+            }
             self.add_taint(inode, Taint::DirtyTail);
         }
         self.repair(inode, Taint::DirtyTail)?;
@@ -252,6 +255,8 @@ impl Volume {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
             return self.repair(inode, Taint::DirtyTail).map(|()| self.record_gap(inode, size));
+        } else if size < old_size {
+            self.check_quota_to_copy(inode, size)?;
         }
         self.truncate_gaps(inode, size);
         self.truncate(inode, size);

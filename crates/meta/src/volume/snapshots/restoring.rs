@@ -38,11 +38,13 @@ impl Volume {
         let allocated_bytes =
             layout.chunk_count().saturating_mul(catena_types::CHUNK_BYTES.into()).min(old.size);
         self.check_quota_for(allocated_bytes.saturating_sub(retained.iter().map(|(_, it)| it.bytes).sum()))?;
-        let xattrs =
-            Vec::from_iter(self.tree.visible_xattrs(view).map(|(name, value)| (name.clone(), value.clone())));
+        // Any reader may restore the file and then rewrite it, and must not get labels that only root can set.
+        let keeps_all_xattrs = new.uid == 0 || new.uid == old.uid;
+        let kept = self.tree.visible_xattrs(view).filter(|it| keeps_all_xattrs || it.0.starts_with(b"user."));
+        let xattrs = Vec::from_iter(kept.map(|(name, value)| (name.clone(), value.clone())));
 
         let inode = self.create(client, parent, name, new)?;
-        let Record { size, accessed, modified, has_xattrs, detail, .. } = old;
+        let (Record { size, accessed, modified, detail, .. }, has_xattrs) = (old, !xattrs.is_empty());
         self.update(inode, |record| {
             *record = Record { size, accessed, modified, has_xattrs, detail, ..*record }
         });

@@ -1,5 +1,6 @@
 //! Taking and deleting snapshots: the barrier, the refusals, and work that is done in steps.
 
+mod limits;
 mod model;
 
 use super::*;
