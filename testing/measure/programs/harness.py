@@ -10,6 +10,7 @@ import time
 MIB = 1 << 20
 # No program should take this long, so a call that hangs fails the run.
 LIMIT_SECONDS = 1800
+QUIET = subprocess.DEVNULL
 
 
 @dataclasses.dataclass
@@ -33,8 +34,8 @@ class Place:
         with contextlib.ExitStack() as undo:
             read = self.read
             if self.catena:
-                subprocess.run([self.catena, "snapshot", "create", self.written, "data"], check=True)
-                undo.callback(subprocess.run, [self.catena, "snapshot", "delete", self.written, "data"])
+                subprocess.run([self.catena, "snapshot", "create", self.written, "data"], check=True, stdout=QUIET)
+                undo.callback(subprocess.run, [self.catena, "snapshot", "delete", self.written, "data"], stdout=QUIET)
                 read = read / ".snapshots" / "data"
             if self.binds:
                 bound = self.local / "bound"

@@ -46,10 +46,11 @@ impl Adapter {
     /// The flags with which to open a view of a file.
     ///
     /// The kernel drops a file's pages at each `mmap` of a descriptor that uses direct I/O, and `OPEN` does not say
-    /// whether an `mmap` will follow. So a large file uses direct I/O until the kernel first asks for pages of it.
+    /// whether an `mmap` will follow. So a large file uses direct I/O unless the kernel has asked for pages of it here
+    /// and there. Large reads through the page cache make long runs, which switch later opens back to direct I/O.
     pub(super) fn view_open_flags(&self, inode: InodeId, request: OpenIn) -> Result<u32> {
         let uses_pages = request.flags & libc::O_DIRECT == 0
-            && (self.is_small_view(inode)? || self.windows.has_page_reads(inode.0));
+            && (self.is_small_view(inode)? || self.windows.has_short_runs(inode.0));
         Ok(abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH | if uses_pages { 0 } else { abi::FOPEN_DIRECT_IO })
     }
 
