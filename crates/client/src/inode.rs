@@ -304,6 +304,12 @@ impl State {
             return false;
         }
         self.serial = info.serial;
+        self.adopt(info, sent);
+        true
+    }
+
+    /// Takes the attributes and the rights in `info`, which the caller knows to be current.
+    pub fn adopt(&mut self, info: &InodeInfo, sent: Moment) {
         self.held = true;
         self.is_immutable = info.is_immutable;
         self.recently_used = true;
@@ -314,7 +320,6 @@ impl State {
         if let Some((mode, layout)) = &info.grant {
             self.apply_grant(*mode, layout, info, sent);
         }
-        true
     }
 
     /// Meta's attributes, with this client's size and times where its lease makes those more recent.

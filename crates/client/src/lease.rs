@@ -42,7 +42,7 @@ impl Core {
         }
     }
 
-    /// Asks meta once. The reply grants nothing if a recall has overtaken it, so the caller must check the state again.
+    /// Asks meta once, unless the inode is a view that came in a page. The reply grants nothing if a recall has overtaken it, so the caller must check the state again.
     pub fn acquire(
         &self,
         inode: &Arc<Inode>,
@@ -50,6 +50,11 @@ impl Core {
         want: Want,
         release: Option<Release>,
     ) -> Result<Box<InodeInfo>> {
+        if !state.held
+            && let Some(info) = inode.load_view(state)
+        {
+            return Ok(Box::new(info));
+        }
         self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want }, release)
     }
 

@@ -57,6 +57,7 @@ impl Metrics {
             | LookupWithPrefetch { .. }
             | Acquire { .. }
             | List { .. }
+            | ListViews { .. }
             | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,

@@ -25,4 +25,5 @@ mod slices;
 mod slow;
 mod stores;
 mod upgrades;
+mod view_pages;
 mod zero_copy;

@@ -56,7 +56,7 @@ fn a_snapshot_is_served_by_the_kernel_and_its_name_can_be_used_again() {
     snapshots::create(&directory, b"s").unwrap();
     assert_eq!(fs::read(root.join("small")).unwrap(), [2; 100]);
     assert_eq!(fs::read_dir(&root).unwrap().count(), 4);
-    assert!(root.join("later").exists());
+    assert!(root.join("later").exists() && !root.join("never").exists());
     // Only `O_DIRECT` gets past the client's cache, to the chunks that are being freed.
     rustix::fs::fcntl_setfl(&large, rustix::fs::OFlags::DIRECT).unwrap();
     let mut bytes = vec![0; MIB];

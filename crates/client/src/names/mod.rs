@@ -5,3 +5,4 @@ pub(crate) mod filter;
 mod namespace;
 pub(crate) mod prefetch;
 mod snapshots;
+pub(crate) mod view_cache;

@@ -245,9 +245,16 @@ impl Core {
         if (state.lacks(name) || is_ruled_out_by_filter()) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
         }
-        let (lease_generation, operation) =
-            (state.lease_generation, state.prefetcher.lookup_operation(parent, name, Moment::now()));
+        let (lease_generation, is_immutable) = (state.lease_generation, state.is_immutable);
+        let operation = if is_immutable {
+            Operation::Lookup { parent, name: name.to_vec(), want: Want::Name }
+        } else {
+            state.prefetcher.lookup_operation(parent, name, Moment::now())
+        };
         drop(state);
+        if is_immutable && let Some(found) = self.lookup_in_pages(&directory, name)? {
+            return Ok(found);
+        }
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
                 directory.state.lock().record_absent(name, lease_generation);

@@ -48,6 +48,8 @@ pub(crate) struct Session {
     /// The most idle inodes that the leader wants this client to hold.
     max_holds: AtomicU32,
     calls: Arc<Mutex<Calls>>,
+    /// Locked after an inode's state, never before.
+    pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
 }
 
 #[derive(Clone)]
@@ -95,6 +97,7 @@ impl Session {
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
+            views: Default::default(),
         }
     }
 
@@ -265,6 +268,7 @@ fn changes_nothing(operation: &Operation) -> bool {
         operation,
         Lookup { .. }
             | LookupWithPrefetch { .. }
+            | ListViews { .. }
             | Acquire { .. }
             | Locate { .. }
             | RequestQuota { .. }

@@ -142,6 +142,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::Locate { .. }
         | Operation::List { .. }
         | Operation::ListSnapshots { .. }
+        | Operation::ListViews { .. }
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }

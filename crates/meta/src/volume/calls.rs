@@ -178,6 +178,9 @@ impl Volume {
             Operation::List { directory, after, limit } => {
                 return Ok(self.tree.list(*directory, *after, *limit)?);
             }
+            Operation::ListViews { directory, from } => {
+                return Ok(Reply::ViewPage(self.list_views(*directory, *from)?));
+            }
             Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),

@@ -26,7 +26,7 @@
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
-//! | Snapshots | `snapshots` | `Barriers`, `Deletion` |
+//! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 
 mod access;
@@ -196,6 +196,7 @@ pub struct Volume {
     quota_ledger: QuotaLedger,
     cleanup: Cleanup,
     barriers: Barriers,
+    view_pages: snapshots::ViewPages,
     deletion: Option<Deletion>,
 }
 
@@ -226,6 +227,7 @@ impl Volume {
             unstored_gap_ends: GapEnds::new(),
             quota_ledger: QuotaLedger::default(),
             barriers: Barriers::default(),
+            view_pages: Default::default(),
             deletion: None,
         };
         if volume.tree.inodes.is_empty() {

@@ -44,6 +44,7 @@ mod lease;
 mod requester;
 mod snapshot;
 mod usage;
+mod view_page;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -59,6 +60,7 @@ pub use requester::*;
 use serde::{Deserialize, Serialize};
 pub use snapshot::*;
 pub use usage::*;
+pub use view_page::*;
 
 use crate::manager::ServiceKind;
 use crate::storage;
@@ -603,6 +605,13 @@ pub enum Operation {
         /// The new file's owner and permissions.
         inode: NewInode,
     },
+    /// Describes many entries of a directory in a snapshot at once. Answered with [`Reply::ViewPage`].
+    ListViews {
+        /// The directory's view.
+        directory: InodeId,
+        /// 0, or the [`ViewPage::next`] of the page before.
+        from: u64,
+    },
 }
 
 impl Operation {
@@ -811,6 +820,8 @@ pub enum Reply {
     },
     /// A directory's snapshots, oldest first.
     Snapshots(Vec<SnapshotInfo>),
+    /// Answers [`Operation::ListViews`].
+    ViewPage(ViewPage),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

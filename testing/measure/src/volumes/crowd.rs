@@ -7,7 +7,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use catena_client::{AttributeChanges, Client, InodeId, OpenOptions, RenameMode};
+use catena_client::{AttributeChanges, Client, InodeId, OpenOptions, RenameMode, Requester};
+use catena_fleet::processor_time;
 use catena_harness::workers::Workers;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ enum Order {
     Create { directory: String },
     ExpectSize { inode: InodeId, size: u64 },
     Open { corpus: InodeId, pause: Duration, span: Duration },
+    OpenMany { corpus: InodeId, opens: usize },
 }
 
 struct Hosts(Workers);
@@ -111,6 +113,25 @@ impl Rig {
         Ok(())
     }
 
+    pub fn snapshot_opens(&self, opens: usize) -> Result<()> {
+        let (corpus, client) = (self.directory("corpus")?, self.client()?);
+        let name = format!("{:x}", rand::random::<u32>()).into_bytes();
+        client.create_snapshot(Requester::ROOT, corpus, &name)?;
+        let snapshot = client.lookup(client.lookup(corpus, b".snapshots")?.inode, &name)?.inode;
+        let leader = Vec::from_iter(self.lab.process_id(self.leader()?));
+        for (title, directory) in [("live", corpus), ("snapshot", snapshot)] {
+            let mut hosts = Hosts::start(self)?;
+            hosts.prepare(&Order::OpenMany { corpus: directory, opens })?;
+            let (before, (took, _), after) = (processor_time(&leader), hosts.go()?, processor_time(&leader));
+            let count = self.clients * opens;
+            let micros = (after - before).as_secs_f64() * 1e6 / count as f64;
+            println!("{title}: {count} opens in {took:.1?}; each costs the meta leader {micros:.2} µs");
+            hosts.0.finish()?;
+        }
+        client.delete_snapshot(Requester::ROOT, corpus, &name)?;
+        Ok(client.shutdown()?)
+    }
+
     pub fn serve_orders(&self) -> Result<()> {
         let (clients, mut lines) = (self.connect_all()?, std::io::stdin().lines());
         while let Some(line) = lines.next() {
@@ -148,6 +169,7 @@ impl Rig {
                 ensure!(client.getattr(inode)?.size == size, "a client has a stale size");
                 Ok(())
             }),
+            Order::OpenMany { corpus, opens } => longest_of(0..opens, || self.open_one(client, corpus)),
             Order::Open { corpus, pause, span } => {
                 let turns = std::iter::repeat_with(|| sleep(pause.mul_f64(2.0 * rand::random::<f64>())));
                 longest_of(turns.take_while(|()| began.elapsed() < span), || self.open_one(client, corpus))

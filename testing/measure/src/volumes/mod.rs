@@ -44,6 +44,12 @@ enum Measurement {
     Flood,
     /// Open files of the corpus at random
     Opens,
+    /// New clients open files at random, in the corpus and then in a snapshot of it. Compares meta's processor time
+    SnapshotOpens {
+        /// Opens by each client
+        #[arg(long, default_value_t = 2000)]
+        opens: usize,
+    },
     /// Kill the leader while clients open and change files, then restart it
     Failover {
         /// Opens a second, by all clients together
@@ -84,6 +90,7 @@ pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
         Measurement::Churn => rig.churn(),
         Measurement::Flood => rig.flood(),
         Measurement::Opens => rig.opens(),
+        Measurement::SnapshotOpens { opens } => rig.snapshot_opens(opens),
         Measurement::Failover { rate } => rig.failover(rate),
         Measurement::RestartEtcd => rig.restart_etcd(),
         Measurement::Crowd => rig.crowd(),

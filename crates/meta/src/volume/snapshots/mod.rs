@@ -29,6 +29,7 @@ use catena_wire::meta::{
 
 pub use self::barrier::Barriers;
 pub use self::deletion::Deletion;
+pub use self::views::ViewPages;
 use super::namespace::position;
 use super::waiters::Waiter;
 use super::{Attempt, Volume};

@@ -3,13 +3,59 @@
 //! A view never changes, so its leases are never recalled and the leader keeps no hold for it. The exception is a
 //! snapshot's root, whose name goes when the snapshot is deleted: it has an ordinary names lease.
 
+use std::collections::BTreeMap;
+
 use catena_types::{ClientId, InodeId};
-use catena_wire::meta::{Error, InodeInfo, Kind, LeaseMode, Want};
+use catena_wire::meta::{Error, InodeInfo, Kind, LeaseMode, PagedView, Serial, ViewPage, Want};
 
 use crate::volume::Volume;
 use crate::volume::grants::{MAX_UNASKED_RUNS, attributes};
 
+/// A page ends with the entry that takes it past this size. That keeps it out of the connections' budget for large frames.
+const PAGE_BYTES: usize = 56 << 10;
+const MAX_KEPT_BYTES: usize = 256 << 20;
+/// What a kept page costs beyond its entries.
+const PAGE_OVERHEAD_BYTES: usize = 128;
+
+/// The pages that have been encoded, by directory and first cookie. They are all dropped when they outgrow their limit.
+#[derive(Debug, Default)]
+pub struct ViewPages {
+    pages: BTreeMap<(InodeId, u64), ViewPage>,
+    bytes: usize,
+}
+
+impl ViewPages {
+    fn insert(&mut self, key: (InodeId, u64), page: ViewPage) {
+        if self.bytes > MAX_KEPT_BYTES {
+            *self = Self::default();
+        }
+        self.bytes += page.entries.len() + PAGE_OVERHEAD_BYTES;
+        self.pages.insert(key, page);
+    }
+}
+
 impl Volume {
+    /// Answers `ListViews`.
+    pub(in crate::volume) fn list_views(&mut self, directory: InodeId, from: u64) -> Result<ViewPage, Error> {
+        if self.tree.view(directory).ok_or(Error::Stale)?.record.kind != Kind::Directory {
+            return Err(Error::NotDirectory);
+        }
+        if let Some(page) = self.view_pages.pages.get(&(directory, from)) {
+            return Ok(page.clone());
+        }
+        let (mut entries, mut next) = (Vec::new(), None);
+        for entry in self.tree.listed_from(directory, from) {
+            if entries.len() >= PAGE_BYTES {
+                next = Some(entry.cookie);
+                break;
+            }
+            PagedView::append(&mut entries, entry.name, &self.view_info(entry.inode, Want::Name, Serial(0))?);
+        }
+        let page = ViewPage { entries: entries.into_boxed_slice().into(), next };
+        self.view_pages.insert((directory, from), page.clone());
+        Ok(page)
+    }
+
     /// Answers a request for leases on an inode that is not live.
     pub(in crate::volume) fn describe_view(
         &mut self,
@@ -18,6 +64,14 @@ impl Volume {
         want: Want,
     ) -> Result<InodeInfo, Error> {
         let serial = self.next_serial();
+        let mut info = self.view_info(inode, want, serial)?;
+        if self.tree.view(inode).is_some_and(|view| inode == view.snapshot.root) {
+            info.names = self.hold(client, inode, serial, None);
+        }
+        Ok(info)
+    }
+
+    fn view_info(&self, inode: InodeId, want: Want, serial: Serial) -> Result<InodeInfo, Error> {
         let view = self.tree.view(inode).ok_or(Error::Stale)?;
         match (want, view.record.kind) {
             (Want::Name | Want::Status, _) | (Want::Read, Kind::File) => {}
@@ -26,7 +80,7 @@ impl Volume {
             _ => return Err(Error::Invalid),
         }
         let sends_layout = want == Want::Read || view.layout.runs().len() <= MAX_UNASKED_RUNS;
-        let mut info = InodeInfo {
+        Ok(InodeInfo {
             inode,
             serial,
             attributes: attributes(view.record, view.layout.chunk_count(), 0),
@@ -37,10 +91,6 @@ impl Volume {
             is_immutable: true,
             frozen_below: view.snapshot.frozen_below,
             origins: self.tree.origins_of_view(&view),
-        };
-        if inode == view.snapshot.root {
-            info.names = self.hold(client, inode, serial, None);
-        }
-        Ok(info)
+        })
     }
 }
