@@ -102,6 +102,11 @@ fn a_remount_keeps_writes_locks_and_waiters_and_a_refused_one_changes_nothing() 
         as_nobody.args(["--reuid=65534", "/proc/self/fd/0"]).stdin(File::open(BINARY).unwrap());
         let complaint = remount(&mut as_nobody, &[]);
         assert!(complaint.contains("only root and the mount's owner"), "{complaint}");
+        // Root in a container that shares the host's network can connect to the supervisor too.
+        let mut contained = Command::new("unshare");
+        contained.args(["--pid", "--fork", "--mount-proc", BINARY]);
+        let complaint = remount(&mut contained, &["--binary=/bin/false"]);
+        assert!(complaint.contains("may not inspect the mount's supervisor"), "{complaint}");
     }
     assert_eq!(lab.process_id(mount()), first);
 

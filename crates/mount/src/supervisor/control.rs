@@ -3,8 +3,14 @@
 //! The socket is in the abstract namespace, so it needs no directory and leaves no file behind. Anyone can bind a name
 //! there. So the name is the mount's device number followed by a random part, which the caller finds in
 //! `/proc/net/unix`, and each side checks the other's user.
+//!
+//! A remount makes the supervisor run any program, and the caller's user does not show that it may ask for that: root
+//! in a container that shares the host's network can connect too. So the supervisor holds a *key*, an empty memory file
+//! with the socket's name, and the caller must open it through `/proc/PID/fd` and send it along. The kernel allows that
+//! only to a process that can see the supervisor, and has at least its privileges.
 
 use std::ffi::OsString;
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
@@ -12,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use rustix::fs::{MemfdFlags, Mode, OFlags, fcntl_get_seals, fstat, memfd_create};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -33,7 +40,10 @@ pub struct Remount {
 }
 
 /// Listens for callers.
-pub struct Listener(OwnedFd);
+pub struct Listener {
+    socket: OwnedFd,
+    key: OwnedFd,
+}
 
 /// Someone who is allowed to remount, and waits for the outcome.
 pub struct Caller(Channel);
@@ -44,21 +54,35 @@ impl Listener {
         let socket = new_socket(SocketFlags::NONBLOCK)?;
         net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
         net::listen(&socket, MAX_WAITING_CALLERS)?;
-        Ok(Self(socket))
+        Ok(Self { socket, key: memfd_create(name, MemfdFlags::CLOEXEC)? })
     }
 
-    /// Returns a waiting caller's request, and turns away callers who are neither root nor the mount's owner.
+    /// Returns a waiting caller's request. Turns away callers who are neither root nor the mount's owner, or lack the key.
     pub fn accept(&self) -> Option<(Caller, Remount)> {
         for _ in 0..MAX_WAITING_CALLERS {
-            let caller = Caller(Channel(net::accept_with(&self.0, SocketFlags::CLOEXEC).ok()?));
-            let user = peer_user(&caller.0).ok()?;
+            let caller = Caller(Channel(net::accept_with(&self.socket, SocketFlags::CLOEXEC).ok()?));
+            let user = peer_of(&caller.0).ok()?.uid;
             if user != 0 && user != geteuid().as_raw() {
                 caller.answer(&Err(anyhow!("only root and the mount's owner may remount it")));
             } else if is_readable(&caller.0, REQUEST_TIMEOUT) {
-                return caller.0.receive().ok().map(|(request, _)| (caller, request));
+                let (request, descriptors) = caller.0.receive().ok()?;
+                if descriptors.iter().any(|descriptor| self.is_key(descriptor)) {
+                    return Some((caller, request));
+                }
+                caller.answer(&Err(anyhow!(
+                    "this process may not inspect the mount's supervisor; run it outside any container that the \
+                     supervisor is not in, and with at least the supervisor's capabilities"
+                )));
             }
         }
         None
+    }
+
+    fn is_key(&self, descriptor: &OwnedFd) -> bool {
+        // Only a memory file has seals. Asking another file for its attributes could wait for that file's server.
+        let identify =
+            |file| fcntl_get_seals(file).and_then(|_| fstat(file)).map(|it| (it.st_dev, it.st_ino));
+        identify(descriptor).is_ok_and(|found| identify(&self.key) == Ok(found))
     }
 }
 
@@ -97,7 +121,7 @@ impl RunningMount {
     }
 
     fn with_bind_mounts() -> Result<Vec<Self>> {
-        let table = std::fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
+        let table = fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
         Ok(table.split(|byte| *byte == b'\n').filter_map(Self::parse).collect())
     }
 
@@ -113,25 +137,27 @@ impl RunningMount {
     /// Returns once the new process serves, with `true`. Returns `false` if no supervisor can be reached: the mount is
     /// dead, belongs to a release without one, or runs in another network namespace.
     pub fn remount(&self, request: &Remount) -> Result<bool> {
-        let Some(supervisor) = self.connect()? else { return Ok(false) };
+        let Some((supervisor, key)) = self.connect()? else { return Ok(false) };
         // A supervisor that refuses this user may have closed the socket already, after sending the reason.
-        let _ = supervisor.send(request, &[]);
+        let _ = supervisor.send(request, key.as_ref().map(AsFd::as_fd).as_slice());
         let (outcome, _) = supervisor.receive::<Result<(), String>>().context("the mount has stopped")?;
         outcome.map(|()| true).map_err(anyhow::Error::msg)
     }
 
-    fn connect(&self) -> Result<Option<Channel>> {
-        let sockets = std::fs::read("/proc/net/unix").context("cannot read /proc/net/unix")?;
+    /// Also returns the supervisor's key, if this process can open it.
+    fn connect(&self) -> Result<Option<(Channel, Option<OwnedFd>)>> {
+        let sockets = fs::read("/proc/net/unix").context("cannot read /proc/net/unix")?;
         let (sockets, prefix) = (String::from_utf8_lossy(&sockets), name_prefix(self.device));
         let names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
         for name in names.filter(|name| name.starts_with(&prefix)) {
             // Not blocking, so that another user's socket with a full queue cannot hold this up.
             let socket = new_socket(SocketFlags::NONBLOCK)?;
             if net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?).is_ok()
-                && peer_user(&socket)? == self.owner
+                && let Ok(peer) = peer_of(&socket)
+                && peer.uid == self.owner
             {
                 rustix::io::ioctl_fionbio(&socket, false)?;
-                return Ok(Some(Channel(socket)));
+                return Ok(Some((Channel(socket), find_key(name, peer.pid))));
             }
         }
         Ok(None)
@@ -142,8 +168,24 @@ fn name_prefix(DeviceNumber(major, minor): DeviceNumber) -> String {
     format!("catena-mount/{major}:{minor}/")
 }
 
+/// Opens the key of the socket with this name. Only one socket has the name, so no other listener is ever sent this key.
+/// `process` is tried first. It is the wrong one if `/proc` belongs to another PID namespace than this process.
+fn find_key(name: &str, process: libc::pid_t) -> Option<OwnedFd> {
+    let wanted = PathBuf::from(format!("/memfd:{name} (deleted)"));
+    let is_key = |link: &Path| fs::read_link(link).is_ok_and(|target| target == wanted);
+    let entries = |directory: PathBuf| {
+        fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+    };
+    let processes = [format!("/proc/{process}").into()].into_iter().chain(entries("/proc".into()));
+    let link = processes.flat_map(|process| entries(process.join("fd"))).find(|link| is_key(link))?;
+    // The link may lead to another file by now, so it is checked again before that file is really opened.
+    let found = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let link = PathBuf::from(format!("/proc/self/fd/{}", found.as_raw_fd()));
+    is_key(&link).then(|| fs::File::open(link).ok())?.map(Into::into)
+}
+
 /// Rustix cannot return the credentials of a peer outside this PID namespace, whose process ID is zero.
-fn peer_user(socket: impl AsFd) -> std::io::Result<u32> {
+fn peer_of(socket: impl AsFd) -> std::io::Result<libc::ucred> {
     let (mut peer, socket) =
         (libc::ucred { pid: 0, uid: u32::MAX, gid: u32::MAX }, socket.as_fd().as_raw_fd());
     let mut length = size_of_val(&peer) as libc::socklen_t;
@@ -151,7 +193,7 @@ fn peer_user(socket: impl AsFd) -> std::io::Result<u32> {
     match unsafe {
         libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut length)
     } {
-        0 => Ok(peer.uid),
+        0 => Ok(peer),
         _ => Err(std::io::Error::last_os_error()),
     }
 }
@@ -184,5 +226,28 @@ mod tests {
             (Some("/my data"), DeviceNumber(0, 52), 17)
         );
         assert!(RunningMount::parse(b"91 25 0:53 / /mnt rw - fuse.sshfs host rw,user_id=0").is_none());
+    }
+
+    #[test]
+    fn a_caller_needs_the_key_itself_and_not_a_file_of_that_name() {
+        let device = DeviceNumber(u32::MAX, std::process::id());
+        let listener = Listener::bind(device).unwrap();
+        let mount = RunningMount { path: PathBuf::new(), device, owner: geteuid().as_raw() };
+        // Supervisors of the first release may still be running, so this text must stay a valid request.
+        let request: serde_json::Value = r#"{"binary":"/bin/true","flags":["-v"]}"#.parse().unwrap();
+        let is_accepted = |choose: fn(OwnedFd) -> Option<OwnedFd>| {
+            let (supervisor, key) = mount.connect().unwrap().unwrap();
+            supervisor.send(&request, choose(key.unwrap()).as_ref().map(AsFd::as_fd).as_slice()).unwrap();
+            listener
+                .accept()
+                .inspect(|(_, got)| assert_eq!(serde_json::to_value(got).unwrap(), request))
+                .is_some()
+        };
+        let forge = |key: OwnedFd| {
+            let link = fs::read_link(format!("/proc/self/fd/{}", key.as_raw_fd())).unwrap();
+            let name = link.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?;
+            Some(memfd_create(name, MemfdFlags::CLOEXEC).unwrap())
+        };
+        assert_eq!([is_accepted(Some), is_accepted(|_| None), is_accepted(forge)], [true, false, false]);
     }
 }
