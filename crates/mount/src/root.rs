@@ -12,31 +12,28 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, InodeId, Kind, ROOT};
-use catena_recovery::{Record, RecoveryTable};
+use catena_recovery::RecoveryTable;
 
 /// The record's value is [`VERSION`], and the inode's number in little-endian order.
 const RECORD: catena_recovery::Kind = catena_recovery::Kind(60);
 const VERSION: u8 = 1;
 
-/// The mount's root directory. Keep it for as long as the mount is served, because dropping it removes its record.
-pub struct Root {
-    pub inode: InodeId,
-    _record: Record,
+/// The root of this mount's earlier serving processes or, if there were none, the directory at `path`.
+pub fn find(client: &Client, path: &Path, recovery: &RecoveryTable) -> Result<InodeId> {
+    let context = || format!("cannot mount the subdirectory {}", path.display());
+    inherit_or(recovery, || look_up(client, path).with_context(context))
 }
 
-impl Root {
-    /// The root of this mount's earlier serving processes or, if there were none, the directory at `path`.
-    pub fn find(client: &Client, path: &Path, recovery: &RecoveryTable) -> Result<Self> {
-        if let Some((record, value)) = recovery.take_inherited(RECORD).pop() {
-            let inode = decode(&value).context("cannot read which directory is mounted")?;
-            return Ok(Self { inode, _record: record });
-        }
-        let inode = look_up(client, path)
-            .with_context(|| format!("cannot mount the subdirectory {}", path.display()))?;
-        let value = [&[VERSION][..], &inode.0.to_le_bytes()].concat();
-        let record = recovery.insert(RECORD, &value).context("cannot record which directory is mounted")?;
-        Ok(Self { inode, _record: record })
+/// The record is never dropped, since that would remove it if this process failed before it had closed the table.
+fn inherit_or(recovery: &RecoveryTable, look_up: impl FnOnce() -> Result<InodeId>) -> Result<InodeId> {
+    if let Some((record, value)) = recovery.take_inherited(RECORD).pop() {
+        std::mem::forget(record);
+        return decode(&value).context("cannot read which directory is mounted");
     }
+    let inode = look_up()?;
+    let value = [&[VERSION][..], &inode.0.to_le_bytes()].concat();
+    std::mem::forget(recovery.insert(RECORD, &value).context("cannot record which directory is mounted")?);
+    Ok(inode)
 }
 
 fn decode(value: &[u8]) -> Option<InodeId> {
@@ -69,4 +66,20 @@ fn look_up(client: &Client, path: &Path) -> Result<InodeId> {
         };
     }
     Ok(inode)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_fails_to_start_leaves_the_root_for_the_next() {
+        let file = RecoveryTable::create_file().unwrap();
+        // The path leads to another directory each time, and no process gets as far as closing the table.
+        let roots = [7, 8, 9].map(|at_path| {
+            let table = RecoveryTable::open(file.try_clone().unwrap()).unwrap();
+            inherit_or(&table, || Ok(InodeId(at_path))).unwrap()
+        });
+        assert_eq!(roots, [InodeId(7); 3]);
+    }
 }

@@ -19,11 +19,10 @@ use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::{Device, ReadAheadSetting, slots};
 use crate::memory::Memory;
-use crate::root::Root;
 use crate::supervisor::protocol::{Channel, MountOptions, Order, RESTART, Report};
 use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
 use crate::workers::Workers;
-use crate::{Config, metrics};
+use crate::{Config, metrics, root};
 
 /// How long buffered writes may take to become durable before a handover. Calls go on meanwhile.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,7 +54,6 @@ struct Server {
     client: Client,
     table: RecoveryTable,
     workers: Arc<Workers>,
-    _root: Root,
 }
 
 /// `role` is the value of `ROLE_VARIABLE`, and `settings` the text of the configuration file.
@@ -102,17 +100,17 @@ impl Server {
 
         let table = link.await_table()?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
-        let root = Root::find(&client, &config.subdir, &table)?;
+        let root = root::find(&client, &config.subdir, &table)?;
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
         let (device, slots, read_ahead) = link.await_device()?;
         let (device, copy_bytes) = (Arc::new(device), (config.mapping_copies_mib as usize) << 20);
         let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
-        adapter.set_root(root.inode);
+        adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
-        Ok(Self { client, table, workers, _root: root })
+        Ok(Self { client, table, workers })
     }
 
     /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
