@@ -190,3 +190,61 @@ pub(crate) fn warn_if_unsaved(outcome: Result<()>) {
         tracing::warn!("{error}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::handle::errors::FileErrors;
+
+    #[track_caller]
+    fn check<T: Value>(value: T, kind: Kind, bytes: &[u8]) {
+        let Versioned::<T>::V1(decoded) = postcard::from_bytes(bytes).unwrap();
+        assert_eq!((T::KIND, &encode(&value)[..]), (kind, bytes));
+        assert!(decoded == value);
+    }
+
+    /// If this fails, the next release would misread this one's records. Add a version instead of changing the bytes here.
+    #[test]
+    fn records_keep_their_layout() {
+        let (inode, mut errors) = (InodeId(9), FileErrors::default());
+        let error = |errno| Some(SavedError { errno, message: "e".into() });
+        errors.lose();
+        errors.lose();
+        errors.fail(Error::io("e"));
+        errors.record_dropped_writes();
+        errors.record_reported();
+        let counts = errors.counts();
+
+        check(SavedSession { volume: 3, clients: vec![ClientId(4), ClientId(5)] }, Kind(1), &[0, 3, 2, 4, 5]);
+        check(SavedHandleLimit(300), Kind(2), &[0, 172, 2]);
+        for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
+            let handle = SavedHandle {
+                number: 7,
+                inode,
+                is_directory,
+                write,
+                sync,
+                errors_at_open: counts,
+                first_write_error: error(5),
+                last_cookie: Some(8),
+            };
+            check(
+                handle,
+                Kind(3),
+                &[0, 7, 9, is_directory.into(), write.into(), 0, 3, 2, 1, 1, 10, 1, b'e', 1, 8],
+            );
+        }
+        let file = SavedFile {
+            inode,
+            has_unsynced_writes: true,
+            error_counts: counts,
+            latest_error: error(5),
+            unreported_error: error(28),
+        };
+        check(file, Kind(4), &[0, 9, 1, 3, 2, 1, 1, 10, 1, b'e', 1, 56, 1, b'e']);
+        let lock = |fact| SavedLock { inode, is_flock: true, owner: 6, fact };
+        check(lock(LockFact::Requested { handle: 7 }), Kind(5), &[0, 9, 1, 6, 0, 7]);
+        check(lock(LockFact::Held { handle: 7, start: 2, end: 3 }), Kind(5), &[0, 9, 1, 6, 1, 7, 2, 3]);
+        check(lock(LockFact::Unlocking), Kind(5), &[0, 9, 1, 6, 2]);
+    }
+}
