@@ -129,6 +129,7 @@ fn a_successor_keeps_what_was_promised_and_reports_what_was_lost() {
     listings_go_on(host, other);
     only_unsynced_writes_are_reported(host, other);
     unsynced_writes_to_shared_files_are_reported(host, other);
+    an_interrupted_write_cannot_be_cleaned_up_over_a_later_one(host, other);
     a_handover_loses_nothing(host, other);
     every_volume_is_taken_over(&cluster, other);
     open_files_and_locks_survive(&cluster, host, other);
@@ -207,6 +208,22 @@ fn unsynced_writes_to_shared_files_are_reported(host: &mut Host, other: &Client)
         theirs_too.client.append(theirs_too.handle, b"end").unwrap();
         assert!(theirs_too.contents().ends_with(b"end"));
     }
+}
+
+/// The kernel follows a failed write with a truncate to the size that it knew, which would cut off another host's bytes.
+fn an_interrupted_write_cannot_be_cleaned_up_over_a_later_one(host: &mut Host, other: &Client) {
+    let (inode, handle) = host.written("interrupted", b"old");
+    host.fsync(handle).unwrap();
+    host.restart();
+    host.fail_interrupted_write(handle).unwrap();
+    let theirs = File::open(other, "interrupted");
+    other.append(theirs.handle, b" and theirs").unwrap();
+    let clean_up = AttributeChanges { size: Some(3), ..Default::default() };
+    for _ in 0..2 {
+        assert_eq!(errno(host.setattr(inode, Some(handle), clean_up)), EIO);
+        host.restart();
+    }
+    assert_eq!(host.contents(handle).unwrap(), b"old and theirs");
 }
 
 fn a_handover_loses_nothing(host: &mut Host, other: &Client) {
