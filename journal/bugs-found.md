@@ -159,3 +159,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The tracer of messages: a storage server would panic when it sent a joiner a range's digest | The new encoding has no 128-bit integers | [The digest is sent as two halves](wire-encoding.md#wrong-guesses), and the tracer refuses a bare `u128` | `a_digest_keeps_all_its_128_bits` |
 | Review: root in a container that shares the host's network could make the supervisor run any program as root on the host | The control socket is in the abstract namespace, which containers on the host's network share, and the supervisor checked only the caller's user ID | The caller must also send a file that it has opened through the supervisor's `/proc/PID/fd` | `a_caller_needs_the_key_itself_and_not_a_file_of_that_name` |
 | Review: after a serving process had failed to start, a mount with `--subdir` could show another directory | The failing process removed the record of the root's inode, so the next one looked the path up again | The record is never removed | `a_process_that_fails_to_start_leaves_the_root_for_the_next` |
+| Review: a user who had stopped their own mount's supervisor made `catena remount --all`, and so the package's installation, wait for ever | The caller waited for the answer without a limit | It gives up on that mount after 180 s | `a_supervisor_that_never_answers_does_not_hang_its_caller` |

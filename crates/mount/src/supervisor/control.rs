@@ -17,7 +17,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, fcntl_get_seals, fstat, memfd_create};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::geteuid;
@@ -29,6 +29,9 @@ use crate::fuse::{DeviceNumber, FILE_SYSTEM_TYPE};
 
 const MAX_WAITING_CALLERS: i32 = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than all the limits on a remount's steps together. Without it, a stopped supervisor, which any user can have,
+/// would hold up the installation of a package for ever.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A request to replace a mount's serving process. Later releases may add optional fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,9 +140,18 @@ impl RunningMount {
     /// Returns once the new process serves, with `true`. Returns `false` if no supervisor can be reached: the mount is
     /// dead, belongs to a release without one, or runs in another network namespace.
     pub fn remount(&self, request: &Remount) -> Result<bool> {
+        self.remount_within(ANSWER_TIMEOUT, request)
+    }
+
+    fn remount_within(&self, limit: Duration, request: &Remount) -> Result<bool> {
         let Some((supervisor, key)) = self.connect()? else { return Ok(false) };
         // A supervisor that refuses this user may have closed the socket already, after sending the reason.
         let _ = supervisor.send(request, key.as_ref().map(AsFd::as_fd).as_slice());
+        ensure!(
+            is_readable(&supervisor, limit),
+            "its supervisor has not answered in {limit:?}; it may be stopped, or be waiting for the cluster after a \
+             crash, and may still remount later"
+        );
         let (outcome, _) = supervisor.receive::<Result<(), String>>().context("the mount has stopped")?;
         outcome.map(|()| true).map_err(anyhow::Error::msg)
     }
@@ -249,5 +261,15 @@ mod tests {
             Some(memfd_create(name, MemfdFlags::CLOEXEC).unwrap())
         };
         assert_eq!([is_accepted(Some), is_accepted(|_| None), is_accepted(forge)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_supervisor_that_never_answers_does_not_hang_its_caller() {
+        let device = DeviceNumber(u32::MAX - 1, std::process::id());
+        let _stopped = Listener::bind(device).unwrap();
+        let mount = RunningMount { path: PathBuf::new(), device, owner: geteuid().as_raw() };
+        let request = Remount { binary: "/bin/true".into(), flags: Vec::new() };
+        let error = mount.remount_within(Duration::from_millis(10), &request).unwrap_err();
+        assert!(error.to_string().contains("has not answered"), "{error}");
     }
 }
