@@ -141,7 +141,14 @@ fn a_page_is_written_back_after_a_crash_and_also_merged_after_a_handover() {
     for is_planned in [false, true] {
         let first = Process::first();
         let offset = 31 * page_size() as u64;
-        first.baselines.record(FILE, 7, offset, &[b"....", &vec![0; page_size() - 4][..], b"----"].concat());
+        // The copies from a short request would survive the crash too.
+        let (zeros, more_pages) = (vec![0; page_size() - 4], vec![1; 32 * page_size()]);
+        first.baselines.record(
+            FILE,
+            7,
+            offset,
+            &[b"....", &zeros[..], b"----", &zeros, &more_pages].concat(),
+        );
         let _handed_over = is_planned.then(|| first.baselines.hand_over().unwrap());
         let second = first.crash();
         let write_back = |offset, page: &[u8], present: &[u8]| {
