@@ -149,3 +149,18 @@ fn a_lost_frozen_chunk_stays_an_error_and_copies_count_towards_the_quota() {
     );
     assert_same(&open(&client, view(&client, "one", "file")).read(0, CHUNK), &bytes[..CHUNK]);
 }
+
+/// Meta counts a copy once it is committed. A host that was lost before that would bring the punched bytes back.
+#[test]
+fn a_hole_in_a_frozen_chunk_or_in_its_new_copy_is_committed_when_the_punch_returns() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    store(&client, "file", &pattern(1, 2 * CHUNK));
+    snapshot(&client, "one");
+    let (file, punch) = (File::open(&client, "file"), libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE);
+    client.fallocate(file.handle, 0, 100, punch).unwrap();
+    assert_eq!(used_bytes(&cluster), 3 * CHUNK);
+    file.write(CHUNK, b"copied");
+    client.fallocate(file.handle, CHUNK as u64, 100, punch).unwrap();
+    assert_eq!(used_bytes(&cluster), 4 * CHUNK);
+}

@@ -58,9 +58,16 @@ impl Core {
             } else if let Some(outcome) =
                 self.with_drained(inode, &mut state, |state| self.zero_drained_range(inode, state, &range))?
             {
-                return outcome;
+                break outcome?;
             }
         }
+        // The hole may be in a copy of a frozen chunk, which this call or an earlier write made. If this host were lost
+        // before the copy is committed, the file would keep the frozen chunk, and the punched bytes would reappear.
+        if state.frozen.may_have_any() {
+            self.sync(inode, &mut state)?;
+            file.check_writes(&state)?;
+        }
+        Ok(())
     }
 
     fn zero_drained_range(
