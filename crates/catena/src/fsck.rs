@@ -106,5 +106,12 @@ fn describe(finding: &Finding, status: &Status) -> String {
     let (count, offset) =
         (plural(finding.chunks, "chunk"), site.chunk.index.saturating_mul(CHUNK_BYTES.into()));
     let drives = site.targets.iter().map(|&target| format!(", {}", drive_name(status, target)));
-    format!("{name}: {count}, as at byte {offset} on {}{}", site.chain, String::from_iter(drives))
+    let others = match &finding.other_paths[..] {
+        [] => String::new(),
+        [other] => format!("; also in {}", printable(other)),
+        [other, rest @ ..] => {
+            format!("; also in {} and {} more, which --json lists", printable(other), rest.len())
+        }
+    };
+    format!("{name}: {count}, as at byte {offset} on {}{}{others}", site.chain, String::from_iter(drives))
 }

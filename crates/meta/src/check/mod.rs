@@ -6,14 +6,14 @@
 //! cluster can produce. No finding depends on timing.
 //!
 //! - A namespace is checked from its log, which is the volume at one instant.
-//! - A chunk is *missing* if a snapshot names it, then no member has it, and then a later snapshot still
+//! - A chunk is *missing* if a state of the volume names it, then no member has it, and then a later state still
 //!   names it. A chunk that leaves a layout never returns to it, so it was named all the while.
-//! - A chunk is *orphaned* if it is on a chain both before and after a snapshot that does not refer to it.
+//! - A chunk is *orphaned* if it is on a chain both before and after a state that does not refer to it.
 //! - For copies, see `copies`.
 
 mod copies;
 mod expected;
-mod snapshot;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -27,8 +27,8 @@ use catena_wire::meta::VolumeId;
 use serde::Serialize;
 
 use self::copies::{Inspector, Scan};
-use self::expected::Expected;
-use self::snapshot::{ChunkStatus, Snapshot};
+pub(crate) use self::expected::Expected;
+use self::state::{ChunkStatus, VolumeState};
 use crate::restore::Image;
 use crate::worker::in_parallel;
 
@@ -72,6 +72,8 @@ pub struct Finding {
     pub flaw: Flaw,
     pub inode: InodeId,
     pub path: Option<String>,
+    /// For damaged chunks: further paths that read them, as hard links, in snapshots, or as restored files.
+    pub other_paths: Vec<String>,
     /// For flaws in chunks: how many have it, and the first that was found.
     pub chunks: u64,
     pub example: Option<Site>,
@@ -117,17 +119,19 @@ type Suspect = (ChainId, ChunkId);
 struct Results {
     report: Report,
     findings: BTreeMap<(Flaw, InodeId), Finding>,
+    /// The chunks that readers cannot rely on.
+    damaged: BTreeMap<Flaw, BTreeSet<ChunkId>>,
 }
 
 impl Check<'_> {
     /// Fails if a volume cannot be loaded. A chain that does not answer is listed in [`Report::unchecked`].
     pub fn run(&self) -> Result<Report> {
         let (mut results, mut expected) = (Results::default(), Expected::default());
-        for &volume in self.volumes {
-            let snapshot = self.snapshot(volume)?;
-            snapshot.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
-            snapshot.layouts().for_each(|(inode, layout)| expected.add(inode, layout));
-            results.report.inodes += snapshot.layouts().count() as u64;
+        for &volume in BTreeSet::from_iter(self.volumes) {
+            let state = self.state(volume)?;
+            state.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
+            expected.add(&state.tree);
+            results.report.inodes += state.tree.inodes.len() as u64;
         }
         let unnamed = self.scan_chains(&expected, &mut results);
         let unseen = Vec::from_iter(
@@ -147,9 +151,9 @@ impl Check<'_> {
         Ok(Report { findings: results.findings.into_values().collect(), ..results.report })
     }
 
-    fn snapshot(&self, volume: VolumeId) -> Result<Snapshot> {
+    fn state(&self, volume: VolumeId) -> Result<VolumeState> {
         (self.progress)(format!("reading the log of volume {}", volume.0));
-        Ok(Snapshot::new(volume, (self.load)(volume)?.into_tree()))
+        Ok(VolumeState::new(volume, (self.load)(volume)?.into_tree()))
     }
 
     fn inspector(&self) -> Inspector<'_> {
@@ -192,28 +196,23 @@ impl Check<'_> {
         if unseen.is_empty() && unnamed.is_empty() && results.inodes_of(volume).is_empty() {
             return Ok(());
         }
-        let mut snapshot = self.snapshot(volume)?;
-        unnamed.retain(|&suspect| {
-            matches!(snapshot.status(suspect), ChunkStatus::Orphaned | ChunkStatus::Stray)
-        });
+        let mut state = self.state(volume)?;
+        unnamed
+            .retain(|&suspect| matches!(state.status(suspect), ChunkStatus::Orphaned | ChunkStatus::Stray));
         for suspect in self.filter_by_existence(true, &unnamed, results) {
-            let flaw =
-                if snapshot.status(suspect) == ChunkStatus::Stray { Flaw::Stray } else { Flaw::Orphaned };
+            let flaw = if state.status(suspect) == ChunkStatus::Stray { Flaw::Stray } else { Flaw::Orphaned };
             results.add_chunk(flaw, suspect);
         }
-        unseen.retain(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
+        unseen.retain(|&suspect| state.status(suspect) == ChunkStatus::Named);
         let absent = self.filter_by_existence(false, &unseen, results);
         if !absent.is_empty() {
-            drop(snapshot);
-            snapshot = self.snapshot(volume)?;
+            drop(state);
+            state = self.state(volume)?;
         }
-        let missing = absent.into_iter().filter(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
+        let missing = absent.into_iter().filter(|&suspect| state.status(suspect) == ChunkStatus::Named);
         missing.for_each(|suspect| results.add_chunk(Flaw::Missing, suspect));
 
-        let paths = snapshot.paths(&results.inodes_of(volume));
-        for finding in results.findings.values_mut().filter(|finding| VolumeId::of(finding.inode) == volume) {
-            finding.path = paths.get(&finding.inode).map(|path| volume.show_path(path));
-        }
+        results.add_paths(volume, &state);
         Ok(())
     }
 
@@ -245,12 +244,16 @@ impl Results {
             flaw,
             inode,
             path: None,
+            other_paths: Vec::new(),
             chunks: 0,
             example: None,
         })
     }
 
     fn add(&mut self, flaw: Flaw, site: Site) {
+        if flaw <= Flaw::Divergent {
+            self.damaged.entry(flaw).or_default().insert(site.chunk);
+        }
         let finding = self.find(flaw, site.chunk.inode);
         finding.chunks += 1;
         finding.example.get_or_insert(site);
@@ -258,6 +261,21 @@ impl Results {
 
     fn add_chunk(&mut self, flaw: Flaw, (chain, chunk): Suspect) {
         self.add(flaw, Site { chain, chunk, targets: Vec::new() });
+    }
+
+    /// A damaged chunk is blamed on the files that name it now, which need not include the file that created it.
+    fn add_paths(&mut self, volume: VolumeId, state: &VolumeState) {
+        let paths = state.paths(&self.inodes_of(volume));
+        for finding in self.findings.values_mut().filter(|finding| VolumeId::of(finding.inode) == volume) {
+            finding.path = paths.get(&finding.inode).map(|path| volume.show_path(path));
+        }
+        for (&flaw, chunks) in &self.damaged {
+            for (creator, paths) in state.paths_of_chunks(chunks) {
+                let Some(finding) = self.findings.get_mut(&(flaw, creator)) else { continue };
+                let mut paths = paths.iter().map(|path| volume.show_path(path));
+                (finding.path, finding.other_paths) = (paths.next(), paths.collect());
+            }
+        }
     }
 
     fn inodes_of(&self, volume: VolumeId) -> BTreeSet<InodeId> {

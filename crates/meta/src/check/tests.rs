@@ -40,9 +40,9 @@ fn flaws_after(damage: impl IntoIterator<Item = Change>) -> Vec<(Flaw, u64)> {
     ];
     let mut tree = Tree::default();
     sound.into_iter().chain(damage).for_each(|change| tree.apply(change));
-    let snapshot = Snapshot::new(VolumeId(0), tree);
-    snapshot.paths(&(0..9).map(InodeId).collect());
-    snapshot.flaws().into_iter().map(|(flaw, inode)| (flaw, inode.0)).collect()
+    let state = VolumeState::new(VolumeId(0), tree);
+    state.paths(&(0..9).map(InodeId).collect());
+    state.flaws().into_iter().map(|(flaw, inode)| (flaw, inode.0)).collect()
 }
 
 #[test]

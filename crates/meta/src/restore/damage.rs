@@ -5,7 +5,6 @@
 //! does. The two differ in that a chunk is shortened only behind a new fence.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,6 +15,7 @@ use catena_types::{
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::MAX_LISTED;
 
+use crate::check::Expected;
 use crate::tree::{Change, Tree};
 use crate::worker::in_parallel;
 
@@ -24,7 +24,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
 
-/// Returns the paths of the files that have lost bytes, all of which now read as an error. `epoch` is the
+/// Returns the paths of the files, live or in snapshots, that have lost bytes. Those now read as an error. `epoch` is the
 /// last that was used before the backup began.
 pub fn find_damage(
     tree: &mut Tree,
@@ -33,25 +33,21 @@ pub fn find_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     chunks.wait_for_table(Deadline::within(TIMEOUT))?;
-    let found = tree.inodes.iter().map(|(inode, _)| (inode, AtomicU64::new(0))).collect();
-    let search = DamageSearch { tree, volume, epoch, chunks, found };
+    let search = DamageSearch { tree, volume, epoch, chunks, expected: Expected::of(tree) };
     let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
     let shortened = in_parallel(&chains, THREADS, |&chain| search.search(chain)).into_iter();
     let shortened = shortened.collect::<Result<Vec<_>, _>>();
     let shortened =
         shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
 
-    let is_short = |(inode, found): &&(InodeId, AtomicU64)| {
-        found.load(Relaxed) < tree.inodes[inode].layout.chunk_count()
-    };
-    let mut damaged = BTreeSet::from_iter(search.found.iter().filter(is_short).map(|(inode, _)| *inode));
+    let missing = search.expected.unseen().map(|(_, chunk)| chunk);
+    let damaged = BTreeSet::from_iter(missing.chain(shortened.iter().map(|&(_, chunk)| chunk)));
+    let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
     for (chain, ChunkId { inode, index, .. }) in shortened {
         let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
         tree.apply(Change::Layout { inode, unbound: 0..0, bound });
-        damaged.insert(inode);
     }
-    let entries = tree.entries.iter().filter(|(_, link)| damaged.contains(&link.inode));
-    Ok(entries.map(|(&(directory, _), link)| tree.path(directory, &link.name)).collect())
+    Ok(paths)
 }
 
 struct DamageSearch<'a> {
@@ -59,12 +55,11 @@ struct DamageSearch<'a> {
     volume: VolumeId,
     epoch: Epoch,
     chunks: &'a ChunkClient,
-    /// How many of its chunks each inode still has, in the order of inodes.
-    found: Vec<(InodeId, AtomicU64)>,
+    expected: Expected,
 }
 
 impl DamageSearch<'_> {
-    /// Counts the chain's chunks, and returns those that have been shortened.
+    /// Notes the chain's chunks as seen, and returns those that have been shortened.
     fn search(&self, chain: ChainId) -> Result<Vec<(ChainId, ChunkId)>, Error> {
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut of_file, mut shortened) = (Vec::<ChunkId>::new(), Vec::new());
@@ -76,8 +71,8 @@ impl DamageSearch<'_> {
                     of_file.clear();
                 }
                 // A fence comes after its file's chunks.
-                if self.count(chain, chunk) {
-                    of_file.push(chunk);
+                if self.expected.see(chain, chunk) {
+                    of_file.extend(self.could_be_shortened(chunk).then_some(chunk));
                 } else if chunk.is_fence()
                     && !of_file.is_empty()
                     && self.was_fenced_since(chain, chunk.inode)?
@@ -91,15 +86,11 @@ impl DamageSearch<'_> {
         Ok(shortened)
     }
 
-    /// Returns whether a layout names it.
-    fn count(&self, chain: ChainId, chunk: ChunkId) -> bool {
-        let Ok(position) = self.found.binary_search_by_key(&chunk.inode, |(inode, _)| *inode) else {
-            return false;
-        };
-        let place = self.tree.inodes[&chunk.inode].layout.place(chunk.index);
-        let is_named = place == Some(Place { generation: chunk.generation, chain });
-        self.found[position].1.fetch_add(is_named.into(), Relaxed);
-        is_named
+    /// Nobody changes a frozen chunk. Any other chunk that a layout names belongs to a live file.
+    fn could_be_shortened(&self, chunk: ChunkId) -> bool {
+        let place = self.tree.inodes.get(&chunk.inode).and_then(|file| file.layout.place(chunk.index));
+        place.is_some_and(|place| place.generation == chunk.generation)
+            && chunk.generation >= self.tree.frozen_below(chunk.inode)
     }
 
     /// A write to a chunk that cannot exist changes nothing, and is refused for the fence before anything

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 
 use catena_types::{ChainId, InodeId, Run};
-use catena_wire::meta::{Name, Reply, Response, SearchCursor};
+use catena_wire::meta::{Error, Kind, Reply, Response, SearchCursor};
 
 use super::Tree;
+use super::paths::{Contents, EntryPosition};
 
 const ENTRIES_PER_PAGE: usize = 20_000;
 const PATH_BYTES_PER_PAGE: usize = 256 << 10;
@@ -14,46 +15,69 @@ const PATH_BYTES_PER_PAGE: usize = 256 << 10;
 impl Tree {
     pub fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
         let chains = BTreeSet::from_iter(chains);
-        let (found, next) = self.search(from, |inode| {
-            let runs = self.inode(inode).map_or(&[][..], |file| file.layout.runs());
-            runs.iter().flat_map(Run::chains).any(|chain| chains.contains(&chain))
+        let is_wanted = |file: &Contents| {
+            file.layout.runs().iter().flat_map(Run::chains).any(|chain| chains.contains(&chain))
+        };
+        let mut paths = Vec::new();
+        let next = self.search(from, |position| {
+            let known = paths.len();
+            paths.extend(self.paths_at(position, is_wanted).into_iter().map(|(path, _)| path));
+            paths[known..].iter().map(Vec::len).sum()
         });
-        Reply::FilesOnChains { paths: found.into_iter().map(|(_, path)| path).collect(), next }
+        Reply::FilesOnChains { paths, next }
     }
 
+    /// A file that is left only in snapshots gets its path in the newest of them.
     pub fn paths(&self, inodes: Vec<InodeId>, from: Option<SearchCursor>) -> Reply {
         let is_linked = |inode: &InodeId| self.inode(*inode).is_ok_and(|inode| inode.record.links > 0);
-        let inodes = BTreeSet::from_iter(inodes.into_iter().filter(is_linked));
-        let (paths, next) = if inodes.is_empty() {
-            Default::default()
-        } else {
-            self.search(from, |inode| inodes.contains(&inode))
-        };
+        let is_preserved = |inode: &InodeId| self.snapshots.versions_of(*inode).next().is_some();
+        let inodes = BTreeSet::from_iter(inodes.into_iter().filter(|it| is_linked(it) || is_preserved(it)));
+        let mut paths = Vec::new();
+        if inodes.is_empty() {
+            return Reply::Paths { paths, next: None };
+        }
+        let next = self.search(from, |position| {
+            let (known, live) = (paths.len(), self.entries.get(&position).map(|link| link.inode));
+            let is_wanted = |&Contents { inode, .. }: &Contents| {
+                inodes.contains(&inode) && (live == Some(inode) || !is_linked(&inode))
+            };
+            let first = self.paths_at(position, is_wanted).into_iter().next();
+            paths.extend(first.map(|(path, file)| (file.inode, path)));
+            paths[known..].iter().map(|(_, path)| path.len()).sum()
+        });
         Reply::Paths { paths, next }
     }
 
     pub fn published_layout(&self, inode: InodeId) -> Response {
+        if let Some(view) = self.view(inode) {
+            return match view.record.kind {
+                Kind::File => Ok(Reply::Layout {
+                    size: view.record.size,
+                    layout: view.layout.clone(),
+                    is_being_written: false,
+                }),
+                Kind::Directory => Err(Error::IsDirectory),
+                _ => Err(Error::Invalid),
+            };
+        }
         let (file, is_being_written) = (self.file(inode)?, self.is_being_written(inode));
         Ok(Reply::Layout { size: file.record.size, layout: file.layout.clone(), is_being_written })
     }
 
+    /// Visits one page of entries, and returns where the next begins. `visit` returns the bytes that it has found.
     fn search(
         &self,
         from: Option<SearchCursor>,
-        is_wanted: impl Fn(InodeId) -> bool,
-    ) -> (Vec<(InodeId, Name)>, Option<SearchCursor>) {
+        mut visit: impl FnMut(EntryPosition) -> usize,
+    ) -> Option<SearchCursor> {
         let from = from.map_or_else(Default::default, |cursor| (cursor.directory, cursor.cookie));
-        let (mut found, mut bytes) = (Vec::new(), 0);
-        for (seen, (&(directory, cookie), link)) in self.entries.range(from..).enumerate() {
+        let mut bytes = 0;
+        for (seen, (directory, cookie)) in self.entry_positions(from).enumerate() {
             if seen == ENTRIES_PER_PAGE || bytes >= PATH_BYTES_PER_PAGE {
-                return (found, Some(SearchCursor { directory, cookie }));
+                return Some(SearchCursor { directory, cookie });
             }
-            if is_wanted(link.inode) {
-                let path = self.path(directory, &link.name);
-                bytes += path.len();
-                found.push((link.inode, path));
-            }
+            bytes += visit((directory, cookie));
         }
-        (found, None)
+        None
     }
 }

@@ -133,7 +133,7 @@ impl Tree {
     }
 
     /// An entry that leads to no member is a `.snapshots`, which snapshots do not hold.
-    fn entry_of_view(&self, view: &View, cookie: u64) -> Option<Listed<'_>> {
+    pub(super) fn entry_of_view(&self, view: &View, cookie: u64) -> Option<Listed<'_>> {
         let preserved = self.snapshots.entry_in(view.snapshot_id, view.member, cookie);
         let link = preserved.or_else(|| self.entries.get(&(view.member, cookie)));
         let entry = Listed::new((cookie, link.filter(|_| cookie < view.snapshot_id)?));

@@ -1,18 +1,21 @@
 //! A volume at one instant. Nothing about it is taken for granted, so no damage can make the check panic or
 //! loop.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
+use catena_types::{ChainId, ChunkId, InodeId};
 use catena_wire::meta::{Kind, Name, VolumeId};
 
-use super::Flaw;
+use super::{Expected, Flaw};
 use crate::tree::{Link, Record, Tree};
 
 /// A volume's tree, with the indexes that the check needs.
-pub struct Snapshot {
+pub struct VolumeState {
     volume: VolumeId,
-    tree: Tree,
+    pub tree: Tree,
+    /// Built when it is first needed.
+    named: OnceCell<Expected>,
     /// The directories that a path leads to, each of which records its parent correctly.
     reachable: BTreeSet<InodeId>,
     with_garbage: BTreeSet<InodeId>,
@@ -36,39 +39,35 @@ struct EntryCounts {
     has_path: bool,
 }
 
-impl Snapshot {
+impl VolumeState {
     pub fn new(volume: VolumeId, tree: Tree) -> Self {
         let with_garbage = tree.garbage.values().map(|garbage| garbage.inode).collect();
-        let mut snapshot = Self { volume, tree, reachable: BTreeSet::new(), with_garbage };
-        let mut waiting = Vec::from_iter(snapshot.record(volume.root()).map(|_| volume.root()));
+        let mut state =
+            Self { volume, tree, named: OnceCell::new(), reachable: BTreeSet::new(), with_garbage };
+        let mut waiting = Vec::from_iter(state.record(volume.root()).map(|_| volume.root()));
         while let Some(directory) = waiting.pop() {
-            if snapshot.reachable.insert(directory) {
-                let links = snapshot.tree.entries_from(directory, 0).map(|(_, link)| link);
-                let below = links
-                    .filter(|link| link.kind == Kind::Directory && snapshot.matches_entry(directory, link));
+            if state.reachable.insert(directory) {
+                let links = state.tree.entries_from(directory, 0).map(|(_, link)| link);
+                let below =
+                    links.filter(|link| link.kind == Kind::Directory && state.matches_entry(directory, link));
                 waiting.extend(below.map(|link| link.inode));
             }
         }
-        snapshot
-    }
-
-    /// The layout of every inode, in order.
-    pub fn layouts(&self) -> impl Iterator<Item = (InodeId, &Layout)> {
-        self.tree.inodes.iter().map(|(id, inode)| (id, &inode.layout))
+        state
     }
 
     pub fn flaws(&self) -> Vec<(Flaw, InodeId)> {
         let (mut flaws, mut entry_counts) = (Vec::new(), HashMap::<InodeId, EntryCounts>::new());
         for (&(directory, _), link) in &self.tree.entries {
             entry_counts.entry(directory).or_default().subdirectories +=
-                u64::from(link.kind == Kind::Directory);
+                u64::from(link.kind == Kind::Directory && !self.tree.is_hidden(link));
             let is_graft =
                 VolumeId::of(link.inode) > self.volume && link.inode == VolumeId::of(link.inode).root();
             if self.matches_entry(directory, link) {
                 let counts = entry_counts.entry(link.inode).or_default();
                 counts.names += 1;
                 counts.has_path |= self.reachable.contains(&directory);
-            } else if !is_graft {
+            } else if !is_graft && !self.leads_to_snapshot(directory, link) {
                 flaws.push((Flaw::Dangling, link.inode));
             }
         }
@@ -80,14 +79,33 @@ impl Snapshot {
                     .map(|flaw| (flaw, id)),
             );
         }
+        flaws.extend(self.lost_members().into_iter().map(|member| (Flaw::Dangling, member)));
         flaws
     }
 
-    pub fn status(&self, (chain, ChunkId { inode, generation, index }): (ChainId, ChunkId)) -> ChunkStatus {
-        let place = self.tree.inodes.get(&inode).and_then(|file| file.layout.place(index));
+    fn leads_to_snapshot(&self, directory: InodeId, link: &Link) -> bool {
+        let mut snapshots = self.tree.snapshots.in_container(directory);
+        snapshots.any(|(_, snapshot)| snapshot.root == link.inode && *snapshot.name == *link.name)
+    }
+
+    /// The members of snapshots that are neither live nor preserved.
+    fn lost_members(&self) -> BTreeSet<InodeId> {
+        let snapshots = &self.tree.snapshots;
+        let present = snapshots.table.iter().filter(|(_, snapshot)| !snapshot.is_deleted);
+        let lost = present.flat_map(|(&id, _)| {
+            let members = snapshots.members_from(id, InodeId(0));
+            members.filter(move |&member| {
+                self.record(member).is_none() && snapshots.version_in(id, member).is_none()
+            })
+        });
+        lost.collect()
+    }
+
+    pub fn status(&self, (chain, chunk): (ChainId, ChunkId)) -> ChunkStatus {
+        let ChunkId { inode, generation, .. } = chunk;
         let is_open =
             self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.epoch.0 == generation);
-        if place == Some(Place { generation, chain }) {
+        if self.named.get_or_init(|| Expected::of(&self.tree)).contains(chain, chunk) {
             ChunkStatus::Named
         } else if is_open
             || self.with_garbage.contains(&inode)
@@ -107,6 +125,21 @@ impl Snapshot {
         let wanted =
             entries.filter(|(key, link)| inodes.contains(&link.inode) && self.reachable.contains(&key.0));
         wanted.map(|(&(directory, _), link)| (link.inode, self.path(directory, &link.name))).collect()
+    }
+
+    /// The paths of the files, live or in snapshots, that name one of the chunks, by the inode that created it.
+    pub fn paths_of_chunks(&self, chunks: &BTreeSet<ChunkId>) -> BTreeMap<InodeId, Vec<Name>> {
+        let mut paths = BTreeMap::<_, Vec<_>>::new();
+        // Building a path trusts the directories above it.
+        if chunks.is_empty() || !self.flaws().is_empty() {
+            return paths;
+        }
+        for (path, file) in self.tree.paths_naming(chunks) {
+            for creator in BTreeSet::from_iter(file.creators_of(chunks)) {
+                paths.entry(creator).or_default().push(path.clone());
+            }
+        }
+        paths
     }
 
     fn path(&self, directory: InodeId, name: &[u8]) -> Name {
