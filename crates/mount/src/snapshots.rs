@@ -40,8 +40,16 @@ pub(crate) enum Request {
 /// Something to do in the directory that the permit is for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Create { name: Name },
-    Delete { name: Name },
+    Create {
+        name: Name,
+    },
+    Delete {
+        name: Name,
+    },
+    /// The `ioctl` is made on the file to restore, which shows that the caller could open it.
+    RestoreFile {
+        name: Name,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +72,12 @@ pub fn create(directory: impl AsFd, name: &[u8]) -> io::Result<()> {
 /// Deletes one of an open directory's snapshots.
 pub fn delete(directory: impl AsFd, name: &[u8]) -> io::Result<()> {
     change(&directory, &directory, Change::Delete { name: name.to_vec() })
+}
+
+/// Makes a new file in `directory` that shares the data of `source`, a file in a snapshot, and has its times and extended
+/// attributes. The caller must own the directory or be root, and becomes the new file's owner.
+pub fn restore_file(source: impl AsFd, directory: impl AsFd, name: &[u8]) -> io::Result<()> {
+    change(directory, source, Change::RestoreFile { name: name.to_vec() })
 }
 
 /// An open directory's snapshots, oldest first.

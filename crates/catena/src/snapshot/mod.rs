@@ -1,5 +1,7 @@
 //! `catena snapshot`. Its commands go [through the mount](catena_mount::snapshots), and so need no credentials.
 
+mod restore;
+
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -26,6 +28,8 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
+    /// Bring a file or a tree back from a snapshot, without copying its data
+    Restore(restore::Options),
 }
 
 #[derive(clap::Args)]
@@ -52,6 +56,7 @@ pub fn run(command: &Command) -> Result<()> {
         Command::Create(named) => named.apply("create", "Created", snapshots::create),
         Command::Delete(named) => named.apply("delete", "Deleted", snapshots::delete),
         Command::List { path, output } => list(path, *output),
+        Command::Restore(options) => restore::run(options),
     }
 }
 

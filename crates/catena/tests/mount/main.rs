@@ -12,6 +12,7 @@ mod permissions;
 mod removals;
 mod renames;
 mod snapshot_caching;
+mod snapshots;
 mod stale_size;
 mod subdirectories;
 mod successors;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use catena_client::{InodeId, Requester};
+use catena_client::{Creator, InodeId, Requester};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
@@ -83,6 +83,18 @@ impl Adapter {
         match change {
             Change::Create { name } => self.client.create_snapshot(by, directory, &name),
             Change::Delete { name } => self.client.delete_snapshot(by, directory, &name),
+            Change::RestoreFile { name } => self.restore_file(header, directory, &name),
         }
+    }
+
+    /// The kernel has not checked that the caller may write in the directory, and FUSE does not give the caller's groups.
+    /// But an owner could always give itself that permission.
+    fn restore_file(&self, header: InHeader, directory: InodeId, name: &[u8]) -> catena_client::Result<()> {
+        if header.uid != 0 && self.client.getattr(directory)?.uid != header.uid {
+            return Err(Errno::PERM.into());
+        }
+        let source = self.client.getattr(InodeId(header.node))?;
+        let creator = Creator { uid: header.uid, gid: header.gid, permissions: source.permissions & 0o777 };
+        self.client.restore_file(source.inode, directory, name, creator).map(drop)
     }
 }

@@ -1,0 +1,336 @@
+//! `catena snapshot restore`: brings a file or a tree back from a snapshot, without copying data.
+//!
+//! Everything is built in a private *staging directory* at the destination, and then renamed into place. So nobody sees
+//! half a tree, and no other user can redirect the work of root with a symbolic link. Only a regular file's contents need
+//! a request to the mount. The rest is ordinary system calls, for which the kernel checks the caller's permissions.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown, symlink};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_client::SNAPSHOTS_DIRECTORY;
+use catena_mount::snapshots;
+use rustix::fs::{
+    AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags, lgetxattr,
+    llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
+};
+use rustix::process::{fchdir, geteuid};
+
+use super::{open_directory, show};
+use crate::terminal::{plural, say};
+
+/// Each file waits for a commit, so many are restored at once.
+const THREADS: usize = 32;
+/// Linux's limit on an extended attribute's value, and on the list of their names.
+const MAX_XATTR_BYTES: usize = 64 << 10;
+const SET_ID_BITS: u32 = 0o6000;
+const NO_FOLLOW: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A file or a directory in a snapshot, such as DIR/.snapshots/NAME/shards
+    source: PathBuf,
+    /// The path that it shall have, in the same volume [default: the path that it had]. If both are
+    /// directories, the entries that DESTINATION lacks are restored into it
+    destination: Option<PathBuf>,
+    /// Also replace the files that exist. Their present contents are lost. Nothing else is ever removed
+    #[arg(long)]
+    replace: bool,
+}
+
+/// What is to be restored below one existing directory.
+struct Plan {
+    top: PathBuf,
+    /// Each source, with its destination relative to `top`. It is staged under its position in this list.
+    moves: Vec<(PathBuf, PathBuf)>,
+    /// The number of entries that exist and stay as they are.
+    kept: u64,
+    replace: bool,
+}
+
+/// One name that is being restored.
+struct Item {
+    source: PathBuf,
+    /// Relative to the staging directory.
+    staged: PathBuf,
+    metadata: Metadata,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cannot = || format!("cannot restore {}", show(&options.source));
+    let source = resolve(&options.source).with_context(cannot)?;
+    let original = original_path(&source).with_context(cannot)?;
+    let destination = options.destination.as_deref().map_or(Ok(original), resolve).with_context(cannot)?;
+    let plan = Plan::new(&source, &destination, options.replace).with_context(cannot)?;
+    let restored = plan.carry_out().with_context(cannot)?;
+    let kept = match plan.kept {
+        0 => String::new(),
+        kept => {
+            format!(" {} existed and stayed unchanged; --replace would replace them.", plural(kept, "file"))
+        }
+    };
+    say(format!("Restored {} to {}.{kept}", plural(restored as u64, "file"), show(&destination)))
+}
+
+/// Makes a path absolute, and follows every symbolic link but one at its end.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => Ok(parent.canonicalize()?.join(name)),
+        None => path.canonicalize(),
+    }
+}
+
+/// Takes `.snapshots/NAME` out of the path. A snapshot may hold an ordinary directory named `.snapshots`.
+fn original_path(source: &Path) -> Result<PathBuf> {
+    source.symlink_metadata()?;
+    for root in source.ancestors() {
+        let container =
+            root.parent().filter(|it| it.file_name() == Some(OsStr::from_bytes(SNAPSHOTS_DIRECTORY)));
+        let Some(directory) = container.and_then(Path::parent) else { continue };
+        let inode = root.symlink_metadata()?.ino();
+        if snapshots::list(open_directory(directory)?)?.iter().any(|snapshot| snapshot.root.0 == inode) {
+            return Ok(directory.components().chain(source.strip_prefix(root)?.components()).collect());
+        }
+    }
+    bail!("it is not in a snapshot; give a path such as DIR/.snapshots/NAME or DIR/.snapshots/NAME/FILE")
+}
+
+fn metadata_if_present(path: &Path) -> Result<Option<Metadata>> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => Ok(Some(found.with_context(|| show(path))?)),
+    }
+}
+
+impl Plan {
+    fn new(source: &Path, destination: &Path, replace: bool) -> Result<Self> {
+        let present = metadata_if_present(destination)?;
+        let merges = present.as_ref().is_some_and(Metadata::is_dir) && source.symlink_metadata()?.is_dir();
+        let top = destination.parent().filter(|_| !merges).unwrap_or(destination);
+        let mut plan = Self { top: top.into(), moves: Vec::new(), kept: 0, replace };
+        plan.add(source.into(), destination.strip_prefix(top)?.into())?;
+        ensure!(
+            merges || plan.kept == 0,
+            "{} exists; give another destination, or --replace",
+            show(destination)
+        );
+        Ok(plan)
+    }
+
+    fn add(&mut self, source: PathBuf, destination: PathBuf) -> Result<()> {
+        let present = metadata_if_present(&self.top.join(&destination))?;
+        match present.map(|present| present.is_dir()).zip(Some(source.symlink_metadata()?.is_dir())) {
+            Some((true, true)) => {
+                for name in fs::read_dir(&source).with_context(|| show(&source))? {
+                    let name = name?.file_name();
+                    self.add(source.join(&name), destination.join(&name))?;
+                }
+            }
+            Some(_) if !self.replace => self.kept += 1,
+            None | Some((false, false)) => self.moves.push((source, destination)),
+            Some(_) => bail!(
+                "only one of {} and {} is a directory; move the second away first",
+                show(&source),
+                show(&self.top.join(destination))
+            ),
+        }
+        Ok(())
+    }
+
+    /// Returns the number of names restored. Changes the working directory.
+    fn carry_out(&self) -> Result<usize> {
+        if self.moves.is_empty() {
+            return Ok(0);
+        }
+        let top = open_directory(&self.top).with_context(|| show(&self.top))?;
+        let name = format!(".catena-restore-{:x}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
+        enter_new_directory(&top, &name).with_context(|| format!("cannot write in {}", show(&self.top)))?;
+        let outcome = self.stage().and_then(|count| self.move_into_place(&top).map(|()| count));
+        if let Err(error) =
+            empty_directory(Path::new(".")).and_then(|()| Ok(unlinkat(&top, &name, AtFlags::REMOVEDIR)?))
+        {
+            tracing::warn!("cannot remove {}: {error}", show(&self.top.join(name)));
+        }
+        outcome
+    }
+
+    fn stage(&self) -> Result<usize> {
+        let mut items = Vec::new();
+        for (number, (source, _)) in self.moves.iter().enumerate() {
+            make_directories(source.clone(), number.to_string().into(), &mut items)?;
+        }
+        let (directories, others): (Vec<_>, Vec<_>) = items.iter().partition(|item| item.metadata.is_dir());
+        let mut first_names = HashMap::new();
+        let (inodes, links): (Vec<&Item>, Vec<&Item>) = others.into_iter().partition(|item| {
+            *first_names.entry(item.metadata.ino()).or_insert(&item.staged) == &item.staged
+        });
+        in_parallel(&inodes, Item::create)?;
+        in_parallel(&links, |item| fs::hard_link(first_names[&item.metadata.ino()], &item.staged))?;
+        // Each needs its parent to be still searchable.
+        in_parallel(&inodes, Item::copy_attributes)?;
+        directories.iter().rev().try_for_each(|item| item.attempt(Item::copy_attributes))?;
+        Ok(items.len())
+    }
+
+    fn move_into_place(&self, top: &OwnedFd) -> Result<()> {
+        let flags = if self.replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+        for (number, (_, destination)) in self.moves.iter().enumerate() {
+            rename_below(Path::new(&number.to_string()), top, destination, flags).with_context(|| {
+                format!(
+                    "stopped at {}, after {number} of {}",
+                    show(&self.top.join(destination)),
+                    self.moves.len()
+                )
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn enter_new_directory(parent: &OwnedFd, name: &str) -> Result<()> {
+    mkdirat(parent, name, Mode::RWXU)?;
+    let directory = File::from(openat(parent, name, NO_FOLLOW, Mode::empty())?);
+    let found = directory.metadata()?;
+    let is_ours = found.uid() == geteuid().as_raw() && found.mode() & 0o077 == 0;
+    fchdir(directory)?;
+    ensure!(is_ours && fs::read_dir(".")?.next().is_none(), "someone else has replaced {name}");
+    Ok(())
+}
+
+/// Lists the tree at `source`, parents first, and makes its directories.
+fn make_directories(source: PathBuf, staged: PathBuf, items: &mut Vec<Item>) -> Result<()> {
+    let mut waiting = vec![(source, staged)];
+    while let Some((source, staged)) = waiting.pop() {
+        let item =
+            Item { metadata: source.symlink_metadata().with_context(|| show(&source))?, source, staged };
+        if item.metadata.is_dir() {
+            item.attempt(|item| DirBuilder::new().mode(0o700).create(&item.staged))?;
+            for entry in item.attempt(|item| fs::read_dir(&item.source))? {
+                let name = entry?.file_name();
+                waiting.push((item.source.join(&name), item.staged.join(name)));
+            }
+        }
+        items.push(item);
+    }
+    Ok(())
+}
+
+/// Follows no symbolic link below `top`.
+fn rename_below(staged: &Path, top: &OwnedFd, destination: &Path, flags: RenameFlags) -> io::Result<()> {
+    let (mut directory, mut names) = (top.try_clone()?, destination.iter());
+    let name = names.next_back().ok_or(ErrorKind::InvalidInput)?;
+    for name in names {
+        directory = openat(directory, name, NO_FOLLOW | OFlags::PATH, Mode::empty())?;
+    }
+    // A directory can be given a new parent only while it is writable.
+    let found = staged.symlink_metadata()?;
+    let read_only = (found.is_dir() && found.mode() & 0o200 == 0).then(|| {
+        fs::set_permissions(staged, Permissions::from_mode(0o700)).and_then(|()| File::open(staged))
+    });
+    let read_only = read_only.transpose()?;
+    renameat_with(CWD, staged, directory, name, flags)?;
+    read_only.map_or(Ok(()), |moved| moved.set_permissions(found.permissions()))
+}
+
+/// Unlike `remove_dir_all`, this copes with directories that are not writable.
+fn empty_directory(directory: &Path) -> io::Result<()> {
+    fs::set_permissions(directory, Permissions::from_mode(0o700))?;
+    for entry in fs::read_dir(directory)? {
+        let (path, kind) = entry.and_then(|entry| Ok((entry.path(), entry.file_type()?)))?;
+        if kind.is_dir() {
+            empty_directory(&path).and_then(|()| fs::remove_dir(path))?
+        } else {
+            fs::remove_file(path)?
+        }
+    }
+    Ok(())
+}
+
+fn in_parallel(items: &[&Item], work: impl Fn(&Item) -> io::Result<()> + Sync) -> Result<()> {
+    std::thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
+        let threads =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(|item| item.attempt(&work))));
+        Vec::from_iter(threads).into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })
+}
+
+impl Item {
+    fn attempt<T>(&self, work: impl FnOnce(&Self) -> io::Result<T>) -> Result<T> {
+        work(self).with_context(|| show(&self.source))
+    }
+
+    /// For anything but a directory.
+    fn create(&self) -> io::Result<()> {
+        let Self { source, staged, metadata } = self;
+        match FileType::from_raw_mode(metadata.mode()) {
+            FileType::RegularFile => {
+                let parent =
+                    staged.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+                let name = staged.file_name().ok_or(ErrorKind::InvalidInput)?.as_bytes();
+                snapshots::restore_file(File::open(source)?, open_directory(parent)?, name)
+            }
+            FileType::Symlink => symlink(fs::read_link(source)?, staged),
+            kind => Ok(mknodat(CWD, staged, kind, Mode::RUSR, metadata.rdev())?),
+        }
+    }
+
+    /// Changes only what differs, since each change costs a commit. As with `cp -p`, a caller who may not give the file
+    /// away keeps it, and its set-ID bits go.
+    fn copy_attributes(&self) -> io::Result<()> {
+        let Self { staged, metadata: wanted, .. } = self;
+        let found = staged.symlink_metadata()?;
+        if !wanted.is_file() {
+            self.copy_xattrs()?;
+        }
+        let keeps_owner = (found.uid(), found.gid()) == (wanted.uid(), wanted.gid())
+            || is_permitted(lchown(staged, Some(wanted.uid()), Some(wanted.gid())))?;
+        if !keeps_owner {
+            is_permitted(lchown(staged, None, Some(wanted.gid())))?;
+        }
+        let mode = if keeps_owner { wanted.mode() } else { wanted.mode() & !SET_ID_BITS };
+        if mode != found.mode() && !wanted.is_symlink() {
+            fs::set_permissions(staged, Permissions::from_mode(mode))?;
+        }
+        if times(&found) != times(wanted) {
+            let [last_access, last_modification] = times(wanted);
+            utimensat(
+                CWD,
+                staged,
+                &Timestamps { last_access, last_modification },
+                AtFlags::SYMLINK_NOFOLLOW,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// A regular file gets its extended attributes with its contents.
+    fn copy_xattrs(&self) -> io::Result<()> {
+        let (mut names, mut value) = (vec![0; MAX_XATTR_BYTES], vec![0; MAX_XATTR_BYTES]);
+        let listed = llistxattr(&self.source, &mut names[..])?;
+        for name in names[..listed].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+            let length = lgetxattr(&self.source, name, &mut value[..])?;
+            lsetxattr(&self.staged, name, &value[..length], XattrFlags::empty())?;
+        }
+        Ok(())
+    }
+}
+
+fn is_permitted(outcome: io::Result<()>) -> io::Result<bool> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
+fn times(metadata: &Metadata) -> [Timespec; 2] {
+    [(metadata.atime(), metadata.atime_nsec()), (metadata.mtime(), metadata.mtime_nsec())]
+        .map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec })
+}
