@@ -62,6 +62,7 @@ pub fn render(volumes: impl Iterator<Item = (u32, Usage)>) -> String {
         vec![
             volume.to_string(),
             bytes(usage.bytes),
+            bytes(usage.retained_bytes),
             usage.quota.bytes.map_or("none".into(), bytes),
             usage.files.to_string(),
             usage.quota.files.map_or("none".into(), |files| files.to_string()),
@@ -69,7 +70,7 @@ pub fn render(volumes: impl Iterator<Item = (u32, Usage)>) -> String {
             usage.sessions.to_string(),
         ]
     });
-    table(&["VOLUME"], &["BYTES", "QUOTA", "FILES", "QUOTA", "ROOM FOR", "CLIENTS"], rows)
+    table(&["VOLUME"], &["BYTES", "IN SNAPSHOTS", "QUOTA", "FILES", "QUOTA", "ROOM FOR", "CLIENTS"], rows)
 }
 
 fn parse_bytes(text: &str) -> Result<QuotaLimit, String> {

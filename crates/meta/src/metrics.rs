@@ -106,6 +106,9 @@ impl Metrics {
 fn measure_volume(usage: Usage, load: Load, labels: Labels, encoder: &mut Encoder) {
     for (name, figure, help) in [
         ("catena_volume_bytes", usage.bytes, "Bytes in the volume's files, as du counts them."),
+        ("catena_volume_retained_bytes", usage.retained_bytes, "The part of catena_volume_bytes that only snapshots keep."),
+        ("catena_volume_snapshots", load.snapshots, "Snapshots, including those that are still being deleted."),
+        ("catena_volume_preserved_versions", load.preserved_versions, "Old versions of inodes and entries that snapshots keep."),
         ("catena_volume_files", usage.files, "Inodes of every kind."),
         ("catena_volume_garbage_chunks", usage.garbage_chunks, "Chunks that wait to be deleted."),
         ("catena_volume_sessions", usage.sessions, "Client sessions, including expired ones."),

@@ -3,7 +3,7 @@
 use std::process::{Command, Output};
 use std::time::Duration;
 
-use catena_client::{AttributeChanges, Client, ROOT};
+use catena_client::{AttributeChanges, Client, ROOT, Requester};
 use catena_lab::{Goal, Kind, Node, Options};
 use catena_wire::Role;
 
@@ -122,4 +122,50 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     assert!(client.lookup(ROOT, b"newer").unwrap().inode > new);
     assert_eq!(chains.chunks_of(new).len(), 1);
     assert!(cluster.printed("quota", &[]).contains("catena restore finish"));
+}
+
+#[test]
+fn a_restore_keeps_snapshots_frozen_names_their_lost_files_and_reuses_no_view() {
+    let cluster =
+        Cluster::with(Options { servers: Some(3), drives: Some(1), etcd: true, ..Options::default() });
+    let (client, chains, bytes) = (cluster.client(), Chains::of(&cluster), pattern(1, 5000));
+    let find = |client: &Client, path: &str| {
+        path.split('/')
+            .try_fold(ROOT, |parent, name| client.lookup(parent, name.as_bytes()).map(|it| it.inode))
+    };
+    let read = |client: &Client, path: &str| {
+        let handle = client.open(find(client, path)?, Default::default())?;
+        let mut found = vec![0; 2 * bytes.len()];
+        client.read(handle, 0, &mut found).map(|length| found[..length].to_vec())
+    };
+    ["shared", "removed"].iter().for_each(|name| store(&client, name, &bytes));
+    client.create_snapshot(Requester::ROOT, ROOT, b"kept").unwrap();
+    store(&client, "lost", &bytes);
+    client.create_snapshot(Requester::ROOT, ROOT, b"deleted").unwrap();
+    let lost = find(&client, "lost").unwrap();
+    [&b"removed"[..], b"lost"].iter().for_each(|name| client.unlink(ROOT, name).unwrap());
+    cluster.printed("backup", &["--to", &cluster.backup()]);
+
+    client.delete_snapshot(Requester::ROOT, ROOT, b"deleted").unwrap();
+    client.create_snapshot(Requester::ROOT, ROOT, b"later").unwrap();
+    let later = find(&client, ".snapshots/later/shared").unwrap();
+    resize(&client, "shared", 10);
+    client.shutdown().unwrap();
+    eventually("the lost file has been collected", || chains.chunks_of(lost).is_empty());
+    cluster.for_all(Kind::Meta, |lab, node| lab.kill(node));
+    let volume = cluster.restore_part(&["volume", cluster.directory().root().to_str().unwrap(), "--replace"]);
+    assert_eq!(String::from_utf8_lossy(&volume.stdout), "/.snapshots/deleted/lost\n", "{volume:?}");
+    cluster.for_all(Kind::Meta, |lab, node| lab.start(node));
+
+    let client = cluster.client();
+    let file = File::open(&client, "shared");
+    file.write(1, b"changed");
+    file.close();
+    assert_same(&load(&client, "shared"), &[&bytes[..1], b"changed", &bytes[8..]].concat());
+    assert_same(&read(&client, ".snapshots/kept/shared").unwrap(), &bytes);
+    assert_same(&read(&client, ".snapshots/kept/removed").unwrap(), &bytes);
+    assert_eq!(errno(read(&client, ".snapshots/deleted/lost")), Some(libc::EIO));
+    client.create_snapshot(Requester::ROOT, ROOT, b"later").unwrap();
+    assert!(find(&client, ".snapshots/later").unwrap() > later);
+    assert_eq!(errno(client.getattr(later)), Some(libc::ESTALE));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Deadline};
 use catena_chunks::Drive;
-use catena_client::{AttributeChanges, Client, InodeId, ROOT};
+use catena_client::{AttributeChanges, Client, InodeId, ROOT, Requester};
 use catena_lab::{Goal, Kind, Options};
 use catena_meta::check::Check;
 use catena_meta::restore::Image;
@@ -100,6 +100,38 @@ fn each_kind_of_damage_to_chunks_is_found_and_named() {
 
     cluster.plan().nodes(Kind::Storage).into_iter().for_each(|server| cluster.kill(server).unwrap());
     assert_eq!(cluster.fsck(&[]), (false, vec![]), "a chunk that cannot be asked for is not missing");
+}
+
+#[test]
+fn chunks_that_only_snapshots_and_restored_files_use_are_expected_and_named_by_their_paths() {
+    let cluster = Cluster::up();
+    let (client, chunks) = (cluster.client(), cluster.chunk_client());
+    let [removed, overwritten] = ["removed", "overwritten"].map(|name| plant(&client, &chunks, name, b"old"));
+    [b"one", b"two"].iter().for_each(|name| client.create_snapshot(Requester::ROOT, ROOT, *name).unwrap());
+    client.unlink(ROOT, b"removed").unwrap();
+    store(&client, "overwritten", b"new");
+    let view = [".snapshots", "one", "removed"]
+        .iter()
+        .fold(ROOT, |parent, name| client.lookup(parent, name.as_bytes()).unwrap().inode);
+    client.restore_file(view, ROOT, b"restored", CREATOR).unwrap();
+    client.shutdown().unwrap();
+    assert_eq!(cluster.fsck(&[]), (true, vec![]));
+    let located: Value =
+        serde_json::from_str(&cluster.printed("locate", &["/.snapshots/two/overwritten", "--json"])).unwrap();
+    assert_eq!(located["chains"][0]["chain"], overwritten.0.0);
+
+    for (chain, chunk) in [removed, overwritten] {
+        chunks.delete(chain, chunk, Epoch(u64::MAX), Deadline::within(TIMEOUT)).unwrap();
+    }
+    let report: Value = serde_json::from_slice(&cluster.run("fsck", &["--json"]).stdout).unwrap();
+    let findings = report["findings"].as_array().unwrap().iter();
+    let found =
+        Vec::from_iter(findings.map(|it| format!("{} {} {}", it["flaw"], it["path"], it["other_paths"])));
+    let expected = [
+        r#""missing" "/restored" ["/.snapshots/two/removed","/.snapshots/one/removed"]"#,
+        r#""missing" "/.snapshots/two/overwritten" ["/.snapshots/one/overwritten"]"#,
+    ];
+    assert_eq!(found, expected);
 }
 
 /// Creates, overwrites, truncates, links, replaces and removes, so that every kind of suspect keeps arising.

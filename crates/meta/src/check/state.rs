@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use catena_types::{ChainId, ChunkId, InodeId};
-use catena_wire::meta::{Kind, Name, VolumeId};
+use catena_wire::meta::{Kind, Name, SNAPSHOTS_DIRECTORY, VolumeId};
 
 use super::{Expected, Flaw};
 use crate::tree::{Link, Record, Tree};
@@ -139,6 +139,10 @@ impl VolumeState {
                 paths.entry(creator).or_default().push(path.clone());
             }
         }
+        // Live paths come first.
+        let is_in_snapshot =
+            |path: &Name| path.split(|&byte| byte == b'/').any(|name| name == SNAPSHOTS_DIRECTORY);
+        paths.values_mut().for_each(|paths| paths.sort_by_key(is_in_snapshot));
         paths
     }
 

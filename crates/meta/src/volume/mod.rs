@@ -129,6 +129,8 @@ pub struct Load {
     pub waiting_calls: u64,
     pub write_leases: u64,
     pub expired_sessions: u64,
+    pub snapshots: u64,
+    pub preserved_versions: u64,
 }
 
 /// Pairs a reply with the request that asked for it. Each ticket gets one reply.
@@ -336,7 +338,10 @@ impl Volume {
 
     /// Counts the waiting calls, write leases and expired sessions, for the metrics.
     pub fn load(&self) -> Load {
+        let snapshots = &self.tree.snapshots;
         Load {
+            snapshots: snapshots.table.len() as u64,
+            preserved_versions: (snapshots.versions.len() + snapshots.entries.len()) as u64,
             waiting_calls: self.waiters.count(),
             write_leases: self.tree.writers.len() as u64,
             expired_sessions: self
