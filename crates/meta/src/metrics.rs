@@ -109,6 +109,7 @@ fn measure_volume(usage: Usage, load: Load, labels: Labels, encoder: &mut Encode
         ("catena_volume_retained_bytes", usage.retained_bytes, "The part of catena_volume_bytes that only snapshots keep."),
         ("catena_volume_snapshots", load.snapshots, "Snapshots, including those that are still being deleted."),
         ("catena_volume_preserved_versions", load.preserved_versions, "Old versions of inodes and entries that snapshots keep."),
+        ("catena_volume_failing_schedules", load.failing_schedules, "Schedules whose last snapshot could not be taken."),
         ("catena_volume_files", usage.files, "Inodes of every kind."),
         ("catena_volume_garbage_chunks", usage.garbage_chunks, "Chunks that wait to be deleted."),
         ("catena_volume_sessions", usage.sessions, "Client sessions, including expired ones."),

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 
-use catena_client::SnapshotInfo;
+use catena_client::{Schedule, ScheduleInfo, SnapshotInfo};
 use catena_types::InodeId;
 use catena_wire::encoding;
 use catena_wire::meta::Name;
@@ -35,6 +35,7 @@ pub(crate) enum Request {
         permit: u64,
         change: Change,
     },
+    ListSchedules,
 }
 
 /// Something to do in the directory that the permit is for.
@@ -50,6 +51,7 @@ pub(crate) enum Change {
     RestoreFile {
         name: Name,
     },
+    SetSchedule(Schedule),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ pub(crate) enum Reply {
     /// Nothing was done.
     UnknownPermit,
     Snapshots(Vec<SnapshotInfo>),
+    Schedules(Vec<ScheduleInfo>),
 }
 
 /// Takes a snapshot of an open directory's tree.
@@ -89,6 +92,19 @@ pub fn list(directory: impl AsFd) -> io::Result<Vec<SnapshotInfo>> {
             Reply::Snapshots(page) => all.extend(page),
             _ => return Err(unexpected_reply()),
         }
+    }
+}
+
+/// Adds or changes an open directory's schedule for one interval, or removes it if it keeps no snapshots.
+pub fn set_schedule(directory: impl AsFd, schedule: Schedule) -> io::Result<()> {
+    change(&directory, &directory, Change::SetSchedule(schedule))
+}
+
+/// An open directory's schedules, shortest interval first.
+pub fn schedules(directory: impl AsFd) -> io::Result<Vec<ScheduleInfo>> {
+    match call(directory, &Request::ListSchedules)? {
+        Reply::Schedules(schedules) => Ok(schedules),
+        _ => Err(unexpected_reply()),
     }
 }
 

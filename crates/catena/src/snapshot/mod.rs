@@ -1,6 +1,7 @@
 //! `catena snapshot`. Its commands go [through the mount](catena_mount::snapshots), and so need no credentials.
 
 mod restore;
+mod schedule;
 
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
@@ -30,6 +31,8 @@ pub enum Command {
     },
     /// Bring a file or a tree back from a snapshot, without copying its data
     Restore(restore::Options),
+    /// Show a directory's schedules, or have its snapshots taken and deleted regularly
+    Schedule(schedule::Options),
 }
 
 #[derive(clap::Args)]
@@ -57,6 +60,7 @@ pub fn run(command: &Command) -> Result<()> {
         Command::Delete(named) => named.apply("delete", "Deleted", snapshots::delete),
         Command::List { path, output } => list(path, *output),
         Command::Restore(options) => restore::run(options),
+        Command::Schedule(options) => schedule::run(options),
     }
 }
 

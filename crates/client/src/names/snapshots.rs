@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use catena_types::InodeId;
-use catena_wire::meta::{Operation, Reply, Requester, SnapshotInfo, VolumeId, Want};
+use catena_wire::meta::{Operation, Reply, Requester, Schedule, ScheduleInfo, SnapshotInfo, VolumeId, Want};
 
 use crate::client::Core;
 use crate::{Client, Error, Result};
@@ -44,6 +44,21 @@ impl Client {
     pub fn list_snapshots(&self, directory: InodeId) -> Result<Vec<SnapshotInfo>> {
         match self.core.session(VolumeId::of(directory))?.call(Operation::ListSnapshots { directory })? {
             Reply::Snapshots(snapshots) => Ok(snapshots),
+            _ => Err(Error::unexpected_reply()),
+        }
+    }
+
+    /// Adds or changes the directory's schedule for one interval, or removes it if it keeps no snapshots. `by` must be the
+    /// directory's owner, or root.
+    pub fn set_schedule(&self, by: Requester, directory: InodeId, schedule: Schedule) -> Result<()> {
+        let operation = Operation::SetSchedule { directory, schedule, requester: by };
+        self.core.session(VolumeId::of(directory))?.call(operation).map(drop)
+    }
+
+    /// The schedules of `directory`, shortest interval first.
+    pub fn list_schedules(&self, directory: InodeId) -> Result<Vec<ScheduleInfo>> {
+        match self.core.session(VolumeId::of(directory))?.call(Operation::ListSchedules { directory })? {
+            Reply::Schedules(schedules) => Ok(schedules),
             _ => Err(Error::unexpected_reply()),
         }
     }

@@ -146,6 +146,9 @@ impl Tree {
             Change::FormatLevel(level) => self.format_level = level,
             Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),
             Change::Snapshot { id, snapshot } => self.set_snapshot(id, snapshot),
+            Change::Schedule { directory, interval_seconds, schedule } => {
+                set(&mut self.snapshots.schedules, (directory, interval_seconds), schedule);
+            }
             Change::Members { id, page, members } => self.set_members((id, page), members),
             Change::Version { inode, last, version } => {
                 let (versions, version) = (&mut self.snapshots.versions, version.map(|version| *version));

@@ -172,6 +172,14 @@ pub struct Snapshot {
     pub is_deleted: bool,
 }
 
+/// A rule for scheduled snapshots, without the directory and the interval that are its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSchedule {
+    pub keep: u32,
+    /// When the next snapshot is due, in seconds since the Unix epoch.
+    pub due: i64,
+}
+
 /// An inode as it was before a change, kept for the snapshots that hold it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
@@ -265,4 +273,6 @@ pub enum Change {
     Origins { inode: InodeId, origins: Option<Origins> },
     /// How much of the chunks that `origin` created is kept only for snapshots.
     Retained { origin: InodeId, retained: Option<Retained> },
+    /// A directory's schedule for this interval.
+    Schedule { directory: InodeId, interval_seconds: u32, schedule: Option<StoredSchedule> },
 }

@@ -142,6 +142,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &end) in &tree.gap_ends {
         changes.push(Change::GapsEnd { inode, end });
     }
+    for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
+        changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
+    }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });
     }

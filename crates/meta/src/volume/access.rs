@@ -143,6 +143,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::List { .. }
         | Operation::ListSnapshots { .. }
         | Operation::ListViews { .. }
+        | Operation::ListSchedules { .. }
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }

@@ -47,7 +47,10 @@ impl Volume {
                 None => {
                     let (since, arrived) = (self.now.moment, Serial(self.serial));
                     let may_wait = self.session(client).tickets.len() <= MAX_WAITING_CALLS;
-                    self.attempt(Waiter { client, sequence, operation, since, arrived }, may_wait);
+                    self.attempt(
+                        Waiter { client, sequence, operation, since, arrived, is_scheduled: false },
+                        may_wait,
+                    );
                 }
             },
         }
@@ -78,6 +81,9 @@ impl Volume {
     /// Queues the reply. It leaves only when the changes that it depends on, its `gate`, are saved in the store.
     fn answer(&mut self, waiter: &Waiter, response: Response) {
         self.end_barrier(waiter);
+        if waiter.is_scheduled {
+            return self.answer_scheduler(response);
+        }
         let gate = self.gate(waiter, &response);
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Err(error) = response
@@ -128,6 +134,9 @@ impl Volume {
     }
 
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
+        if waiter.is_scheduled {
+            return self.execute(waiter);
+        }
         let session = self.sessions.get(&waiter.client).ok_or(Error::SessionEnded)?;
         session.check(session.floor)?;
         if waiter.sequence < session.oldest_in_flight {
@@ -185,6 +194,7 @@ impl Volume {
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
             Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
+            Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
             Operation::RequestQuota { inode, epoch, allocated_bytes } => {
                 return Ok(Reply::QuotaGrant(self.request_quota(
@@ -226,6 +236,9 @@ impl Volume {
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
             Operation::CreateSnapshot { directory, name, requester: by } => {
                 self.create_snapshot(waiter, *directory, name, by).map(done)
+            }
+            Operation::SetSchedule { directory, schedule, requester: by } => {
+                self.set_schedule(*directory, *schedule, by).map(done)
             }
             Operation::DeleteSnapshot { directory, name, requester: by } => {
                 self.delete_snapshot(*directory, name, by).map(done)

@@ -26,7 +26,7 @@
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
-//! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages` |
+//! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 
 mod access;
@@ -76,7 +76,7 @@ use self::journal::{Gate, Journal};
 use self::quota::QuotaLedger;
 use self::range_leases::RangeRecalls;
 use self::sessions::Sessions;
-use self::snapshots::{Barriers, Deletion};
+use self::snapshots::{Barriers, Deletion, Scheduler};
 use self::waiters::Waiters;
 use crate::log::Writer;
 use crate::tree::{Change, GapEnds, Record, Tree};
@@ -130,6 +130,7 @@ pub struct Load {
     pub write_leases: u64,
     pub expired_sessions: u64,
     pub snapshots: u64,
+    pub failing_schedules: u64,
     pub preserved_versions: u64,
 }
 
@@ -200,6 +201,7 @@ pub struct Volume {
     barriers: Barriers,
     view_pages: snapshots::ViewPages,
     deletion: Option<Deletion>,
+    scheduler: Scheduler,
 }
 
 impl Volume {
@@ -231,6 +233,7 @@ impl Volume {
             barriers: Barriers::default(),
             view_pages: Default::default(),
             deletion: None,
+            scheduler: Scheduler::default(),
         };
         if volume.tree.inodes.is_empty() {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
@@ -297,6 +300,7 @@ impl Volume {
         self.remind_of_orphans();
         self.remove_unused_inodes();
         self.tick_deletion();
+        self.tick_schedules();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -340,6 +344,7 @@ impl Volume {
     pub fn load(&self) -> Load {
         let snapshots = &self.tree.snapshots;
         Load {
+            failing_schedules: self.scheduler.failing_count(),
             snapshots: snapshots.table.len() as u64,
             preserved_versions: (snapshots.versions.len() + snapshots.entries.len()) as u64,
             waiting_calls: self.waiters.count(),

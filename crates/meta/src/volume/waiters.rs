@@ -22,6 +22,8 @@ pub struct Waiter {
     pub since: Moment,
     /// The latest serial when the call arrived.
     pub arrived: Serial,
+    /// The leader itself made the call, for a scheduled snapshot, so it has no session.
+    pub is_scheduled: bool,
 }
 
 impl Waiter {

@@ -66,6 +66,7 @@ impl Adapter {
                 let all = self.client.list_snapshots(InodeId(header.node))?.into_iter();
                 Ok(Reply::Snapshots(all.filter(|it| it.root > after).take(SNAPSHOTS_PER_REPLY).collect()))
             }
+            Request::ListSchedules => self.client.list_schedules(InodeId(header.node)).map(Reply::Schedules),
             Request::Change { permit, change } => match self.permits.take(header.uid, permit) {
                 Some(directory) => self.change_snapshots(header, directory, change).map(|()| Reply::Done),
                 None => Ok(Reply::UnknownPermit),
@@ -83,6 +84,7 @@ impl Adapter {
         match change {
             Change::Create { name } => self.client.create_snapshot(by, directory, &name),
             Change::Delete { name } => self.client.delete_snapshot(by, directory, &name),
+            Change::SetSchedule(schedule) => self.client.set_schedule(by, directory, schedule),
             Change::RestoreFile { name } => self.restore_file(header, directory, &name),
         }
     }

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_SNAPSHOTS_PER_DIRECTORY, MAX_SNAPSHOTS_PER_VOLUME, Serial};
+use super::{
+    MAX_SCHEDULES_PER_DIRECTORY, MAX_SCHEDULES_PER_VOLUME, MAX_SNAPSHOTS_PER_DIRECTORY,
+    MAX_SNAPSHOTS_PER_VOLUME, Schedule, Serial,
+};
 
 /// Why meta refused a request. The client handles the first six itself; [`Error::errno`] gives what applications see of
 /// the rest.
@@ -158,6 +161,21 @@ pub enum Error {
     /// The directory to remove or replace has no entries, but has snapshots.
     #[error("the directory has snapshots; delete them first with 'catena snapshot delete'")]
     HasSnapshots,
+    /// The schedule is outside the limits.
+    #[error(
+        "a schedule's interval must be at least {} s, and it may keep at most {} snapshots",
+        Schedule::MIN_INTERVAL_SECONDS,
+        Schedule::MAX_KEEP
+    )]
+    BadSchedule,
+    /// The schedule to remove does not exist.
+    #[error("the directory has no schedule with that interval")]
+    NoSchedule,
+    /// The directory or its volume has the maximum number of schedules.
+    #[error(
+        "too many schedules: a directory may have {MAX_SCHEDULES_PER_DIRECTORY} and a volume {MAX_SCHEDULES_PER_VOLUME}"
+    )]
+    TooManySchedules,
 }
 
 impl Error {
@@ -165,17 +183,17 @@ impl Error {
     pub fn errno(self) -> i32 {
         match self {
             Self::Stale => libc::ESTALE,
-            Self::NotFound | Self::NoSnapshot => libc::ENOENT,
+            Self::NotFound | Self::NoSnapshot | Self::NoSchedule => libc::ENOENT,
             Self::Exists | Self::SnapshotExists | Self::SnapshotsNameTaken => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,
             Self::NotEmpty | Self::HasSnapshots => libc::ENOTEMPTY,
             Self::NameTooLong => libc::ENAMETOOLONG,
-            Self::Invalid | Self::BadSnapshotName => libc::EINVAL,
+            Self::Invalid | Self::BadSnapshotName | Self::BadSchedule => libc::EINVAL,
             Self::NotPermitted | Self::Sticky | Self::NeedsAdmin | Self::MayNotSnapshot => libc::EPERM,
             Self::CrossVolume | Self::SnapshotCrossesVolumes => libc::EXDEV,
             Self::VolumeRoot => libc::EBUSY,
-            Self::TooManyLinks | Self::TooManySnapshots => libc::EMLINK,
+            Self::TooManyLinks | Self::TooManySnapshots | Self::TooManySchedules => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,

@@ -612,6 +612,20 @@ pub enum Operation {
         /// 0, or the [`ViewPage::next`] of the page before.
         from: u64,
     },
+    /// Adds or changes one of a directory's schedules, or removes it if it keeps no snapshots.
+    SetSchedule {
+        /// The top of the tree.
+        directory: InodeId,
+        /// The new rule for its interval.
+        schedule: Schedule,
+        /// The user, who must own the directory or be root.
+        requester: Requester,
+    },
+    /// Lists a directory's schedules. Answered with [`Reply::Schedules`].
+    ListSchedules {
+        /// The top of the tree.
+        directory: InodeId,
+    },
 }
 
 impl Operation {
@@ -822,6 +836,8 @@ pub enum Reply {
     Snapshots(Vec<SnapshotInfo>),
     /// Answers [`Operation::ListViews`].
     ViewPage(ViewPage),
+    /// A directory's schedules, shortest interval first.
+    Schedules(Vec<ScheduleInfo>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

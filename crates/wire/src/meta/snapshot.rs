@@ -11,6 +11,10 @@ pub const SNAPSHOTS_DIRECTORY: &[u8] = b".snapshots";
 pub const MAX_SNAPSHOTS_PER_DIRECTORY: usize = 1024;
 /// The most snapshots in a volume. A change to an old file may have to look at every one.
 pub const MAX_SNAPSHOTS_PER_VOLUME: usize = 4096;
+/// The most schedules that one directory may have.
+pub const MAX_SCHEDULES_PER_DIRECTORY: usize = 8;
+/// The most schedules in a volume.
+pub const MAX_SCHEDULES_PER_VOLUME: usize = 1024;
 
 /// One snapshot of a directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,4 +27,45 @@ pub struct SnapshotInfo {
     pub created: Timestamp,
     /// How many inodes of every kind it holds, counting its root.
     pub inodes: u64,
+}
+
+/// A rule for taking a directory's snapshots regularly, and for deleting the older ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// A snapshot is due at each multiple of this since the Unix epoch. It identifies the schedule in its directory.
+    pub interval_seconds: u32,
+    /// How many of the schedule's snapshots stay after each new one.
+    pub keep: u32,
+}
+
+impl Schedule {
+    /// The units in which intervals are written, longest first, each with its length in seconds.
+    pub const UNITS: [(char, u32); 4] = [('d', 86_400), ('h', 3600), ('m', 60), ('s', 1)];
+    /// Each snapshot briefly holds up the tree's writers.
+    pub const MIN_INTERVAL_SECONDS: u32 = 10;
+    /// Leaves room in the directory for the new snapshot, which is taken before an old one is deleted.
+    pub const MAX_KEEP: u32 = 1000;
+
+    /// Whether it is within the limits.
+    pub fn is_valid(self) -> bool {
+        self.interval_seconds >= Self::MIN_INTERVAL_SECONDS && self.keep <= Self::MAX_KEEP
+    }
+
+    /// The interval in the longest unit that divides it, such as `90m`. The names of the snapshots contain this.
+    pub fn interval(self) -> String {
+        let divides = |(_, seconds): &(char, u32)| self.interval_seconds.is_multiple_of(*seconds);
+        let (unit, seconds) = Self::UNITS.into_iter().find(divides).unwrap_or(('s', 1));
+        format!("{}{unit}", self.interval_seconds / seconds)
+    }
+}
+
+/// A schedule and its progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleInfo {
+    /// The rule.
+    pub schedule: Schedule,
+    /// When the next snapshot is due.
+    pub due: Timestamp,
+    /// Why the present leader's last attempt failed, if it did.
+    pub failure: Option<String>,
 }

@@ -18,6 +18,7 @@
 mod barrier;
 mod deletion;
 mod restoring;
+mod schedules;
 mod space;
 mod views;
 
@@ -29,6 +30,7 @@ use catena_wire::meta::{
 
 pub use self::barrier::Barriers;
 pub use self::deletion::Deletion;
+pub use self::schedules::Scheduler;
 pub use self::views::ViewPages;
 use super::namespace::position;
 use super::waiters::Waiter;

@@ -2,6 +2,7 @@
 
 mod limits;
 mod model;
+mod schedules;
 
 use super::*;
 use crate::volume::Work;

@@ -1,0 +1,171 @@
+//! Scheduled snapshots. The leader takes and deletes them itself, so no host has to be up.
+//!
+//! A *run* of a schedule takes one snapshot, deletes the oldest beyond the number to keep, and only then records the next
+//! due time. Each step is an ordinary call without a session. A snapshot is named after the start of its interval, so a
+//! new leader can repeat a run without taking a second one.
+//!
+//! Invariants:
+//! - A run that cannot take its snapshot deletes none.
+//! - Retention goes by count, so neither an outage nor a wrong clock can expire all of a schedule's snapshots.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_types::{ClientId, Feature, InodeId, Moment};
+use catena_wire::meta::{
+    Error, MAX_SCHEDULES_PER_DIRECTORY, MAX_SCHEDULES_PER_VOLUME, Operation, Reply, Requester, Response,
+    Schedule, ScheduleInfo, Serial, Timestamp,
+};
+
+use crate::tree::{Change, StoredSchedule};
+use crate::volume::waiters::Waiter;
+use crate::volume::{Attempt, Volume};
+
+/// A failed attempt may have held up writers for `BARRIER_TIMEOUT`, so attempts are far apart.
+const RETRY_PAUSE: Duration = Duration::from_secs(300);
+
+/// A directory, and an interval in seconds.
+type Key = (InodeId, u32);
+
+/// The leader's work on schedules. None of it is stored.
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    run: Option<Run>,
+    /// The schedules whose last run failed: why, and when to try again.
+    failures: BTreeMap<Key, (Error, Moment)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    key: Key,
+    /// The start of the interval, in seconds since the Unix epoch.
+    start: i64,
+    has_snapshot: bool,
+    is_call_waiting: bool,
+}
+
+impl Scheduler {
+    pub fn failing_count(&self) -> u64 {
+        self.failures.len() as u64
+    }
+}
+
+impl Volume {
+    /// Adds or changes a schedule, or removes it if it keeps nothing. No snapshot goes until its next run.
+    pub(in crate::volume) fn set_schedule(
+        &mut self,
+        directory: InodeId,
+        new: Schedule,
+        by: &Requester,
+    ) -> Attempt {
+        if !self.tree.format_level.allows(Feature::Snapshots) {
+            return Err(Error::NotFinalised.into());
+        }
+        self.tree.check_may_snapshot(by, directory)?;
+        let (key, schedules) = ((directory, new.interval_seconds), &self.tree.snapshots.schedules);
+        let old = schedules.get(&key).copied();
+        let is_full = self.schedules_of(directory).count() >= MAX_SCHEDULES_PER_DIRECTORY
+            || schedules.len() >= MAX_SCHEDULES_PER_VOLUME;
+        if !new.is_valid() {
+            return Err(Error::BadSchedule.into());
+        } else if old.is_none() && new.keep == 0 {
+            return Err(Error::NoSchedule.into());
+        } else if old.is_none() && is_full {
+            return Err(Error::TooManySchedules.into());
+        }
+        let due = old.map_or(self.now.wall.seconds, |old| old.due);
+        self.store_schedule(key, (new.keep > 0).then_some(StoredSchedule { keep: new.keep, due }));
+        Ok(())
+    }
+
+    pub(in crate::volume) fn list_schedules(&self, directory: InodeId) -> Response {
+        self.tree.record(directory)?;
+        let describe = |(key, &StoredSchedule { keep, due }): (&Key, &StoredSchedule)| ScheduleInfo {
+            schedule: Schedule { interval_seconds: key.1, keep },
+            due: Timestamp { seconds: due, nanoseconds: 0 },
+            failure: self.scheduler.failures.get(key).map(|(error, _)| error.to_string()),
+        };
+        Ok(Reply::Schedules(self.schedules_of(directory).map(describe).collect()))
+    }
+
+    /// Makes the next call of the present run, or of the run that is most overdue.
+    pub(in crate::volume) fn tick_schedules(&mut self) {
+        let Some(run) = self.scheduler.run.or_else(|| self.next_run()) else { return };
+        if run.is_call_waiting {
+            return;
+        }
+        self.scheduler.run = None;
+        let Some(&StoredSchedule { keep, .. }) = self.tree.snapshots.schedules.get(&run.key) else { return };
+        let Some(operation) = self.next_operation(run, keep) else {
+            return self.store_schedule(
+                run.key,
+                Some(StoredSchedule { keep, due: run.start + i64::from(run.key.1) }),
+            );
+        };
+        self.scheduler.run = Some(Run { is_call_waiting: true, ..run });
+        let (since, arrived) = (self.now.moment, Serial(self.serial));
+        let waiter =
+            Waiter { client: ClientId(0), sequence: u64::MAX, operation, since, arrived, is_scheduled: true };
+        self.attempt(waiter, true);
+    }
+
+    /// Takes the answer to the call that [`Self::tick_schedules`] made.
+    pub(in crate::volume) fn answer_scheduler(&mut self, response: Response) {
+        let Some(run) = self.scheduler.run.take() else { return };
+        match response {
+            Ok(_) | Err(Error::SnapshotExists | Error::NoSnapshot) => {
+                self.scheduler.run = Some(Run { has_snapshot: true, is_call_waiting: false, ..run });
+            }
+            // The directory has been removed.
+            Err(Error::Stale | Error::NotFound) => self.store_schedule(run.key, None),
+            Err(error) if self.tree.snapshots.schedules.contains_key(&run.key) => {
+                tracing::warn!(directory = %run.key.0, "a scheduled snapshot has failed, and will be retried: {error}");
+                self.scheduler.failures.insert(run.key, (error, self.now.moment + RETRY_PAUSE));
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn next_run(&self) -> Option<Run> {
+        let now = self.now.wall.seconds;
+        let is_ready = |&(key, schedule): &(&Key, &StoredSchedule)| {
+            // A due time over an hour too far ahead was set by a clock that was wrong.
+            let is_due = schedule.due <= now || schedule.due > now + i64::from(key.1) + 3600;
+            is_due && self.scheduler.failures.get(key).is_none_or(|&(_, retry)| retry <= self.now.moment)
+        };
+        let (&key, _) = self.tree.snapshots.schedules.iter().filter(is_ready).min_by_key(|(_, it)| it.due)?;
+        Some(Run {
+            key,
+            start: now - now.rem_euclid(key.1.into()),
+            has_snapshot: false,
+            is_call_waiting: false,
+        })
+    }
+
+    /// `None` once the run is complete.
+    fn next_operation(&self, run: Run, keep: u32) -> Option<Operation> {
+        let ((directory, interval_seconds), requester) = (run.key, Requester::ROOT);
+        let prefix = format!("every-{}-", Schedule { interval_seconds, keep }.interval());
+        if !run.has_snapshot {
+            let start = Timestamp { seconds: run.start, nanoseconds: 0 }.to_string().replace(':', "");
+            return Some(Operation::CreateSnapshot { directory, name: (prefix + &start).into(), requester });
+        }
+        let snapshots = self.tree.snapshots.in_container(self.tree.container_of(directory)?);
+        let names = snapshots.map(|(_, snapshot)| &snapshot.name);
+        let own = Vec::from_iter(names.filter(|name| name.starts_with(prefix.as_bytes())));
+        (own.len() > keep as usize).then(|| Operation::DeleteSnapshot {
+            directory,
+            name: own[0].clone(),
+            requester,
+        })
+    }
+
+    fn schedules_of(&self, directory: InodeId) -> impl Iterator<Item = (&Key, &StoredSchedule)> {
+        self.tree.snapshots.schedules.range((directory, 0)..=(directory, u32::MAX))
+    }
+
+    fn store_schedule(&mut self, key @ (directory, interval_seconds): Key, schedule: Option<StoredSchedule>) {
+        self.scheduler.failures.remove(&key);
+        self.change(Change::Schedule { directory, interval_seconds, schedule });
+    }
+}

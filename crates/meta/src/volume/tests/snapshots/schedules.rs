@@ -1,0 +1,68 @@
+//! Scheduled snapshots and their retention.
+
+use catena_wire::meta::{Schedule, ScheduleInfo};
+
+use super::*;
+
+const INTERVAL: Duration = Duration::from_secs(20);
+
+fn schedule(directory: InodeId, keep: u32, requester: Requester) -> Operation {
+    let schedule = Schedule { interval_seconds: INTERVAL.as_secs() as u32, keep };
+    Operation::SetSchedule { directory, schedule, requester }
+}
+
+impl Rig {
+    fn snapshot_names(&mut self, directory: InodeId) -> Vec<String> {
+        let Ok(Reply::Snapshots(all)) = self.call(A, Operation::ListSnapshots { directory }) else {
+            panic!()
+        };
+        all.into_iter()
+            .map(|it| String::from_utf8(it.name).unwrap().replace("every-20s-1970-01-01T", ""))
+            .collect()
+    }
+
+    fn schedules(&mut self, directory: InodeId) -> Vec<ScheduleInfo> {
+        let Ok(Reply::Schedules(all)) = self.call(A, Operation::ListSchedules { directory }) else {
+            panic!()
+        };
+        all
+    }
+}
+
+#[test]
+fn a_schedule_survives_failovers_and_deletes_only_its_own_oldest_snapshots() {
+    let mut rig = Rig::with_snapshots();
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.call(A, create_snapshot(tree, "manual")).unwrap();
+    assert_eq!(rig.call(A, schedule(tree, 2, Requester::user(12345))).err(), Some(Error::MayNotSnapshot));
+    assert_eq!(rig.call(A, schedule(tree, 1001, Requester::ROOT)).err(), Some(Error::BadSchedule));
+    rig.call(A, schedule(tree, 2, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000000Z"]);
+    for _ in 0..3 {
+        // The deletion has to recall this lease.
+        let oldest = rig.volume.tree.snapshots.table.values().nth(1).unwrap().root;
+        rig.info(B, acquire(oldest, Want::Name));
+        rig.pass(INTERVAL);
+        rig.fail_over_and_rejoin();
+    }
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000040Z", "000100Z"]);
+    rig.call(A, schedule(tree, 0, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL * 2);
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000040Z", "000100Z"]);
+}
+
+#[test]
+fn a_failing_schedule_says_why_and_goes_with_its_directory() {
+    let mut rig = Rig::with_snapshots();
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.make(tree, ".snapshots", Kind::File);
+    rig.call(A, schedule(tree, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL);
+    assert_eq!(rig.schedules(tree)[0].failure, Some(Error::SnapshotsNameTaken.to_string()));
+    rig.call(A, remove(tree, ".snapshots", false)).unwrap();
+    rig.call(A, remove(ROOT, "tree", true)).unwrap();
+    rig.fail_over_and_rejoin();
+    rig.pass(INTERVAL);
+    assert!(rig.volume.tree.snapshots.schedules.is_empty());
+}
