@@ -17,8 +17,8 @@ use anyhow::{Context, Result, bail, ensure};
 use catena_client::SNAPSHOTS_DIRECTORY;
 use catena_mount::snapshots;
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags, lgetxattr,
-    llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
+    Access, AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags, access,
+    lgetxattr, llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
 };
 use rustix::process::{fchdir, geteuid};
 
@@ -134,7 +134,13 @@ impl Plan {
                 }
             }
             Some(_) if !self.replace => self.kept += 1,
-            None | Some((false, false)) => self.moves.push((source, destination)),
+            None | Some((false, false)) => {
+                // Refuse now, rather than stop when some files have been replaced already.
+                let directory = self.top.join(destination.parent().unwrap_or(&destination));
+                access(&directory, Access::WRITE_OK)
+                    .with_context(|| format!("cannot write in {}", show(&directory)))?;
+                self.moves.push((source, destination));
+            }
             Some(_) => bail!(
                 "only one of {} and {} is a directory; move the second away first",
                 show(&source),

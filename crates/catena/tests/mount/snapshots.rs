@@ -59,11 +59,13 @@ fn a_tree_comes_back_with_its_attributes_and_only_owners_change_snapshots() {
         &there,
         "cd data; echo new > small; echo extra > extra; refused exists $catena snapshot restore .snapshots/first/small
          $catena snapshot restore .snapshots/first; grep new small
+         refused locked $catena snapshot restore .snapshots/first --replace; grep new small; chmod u+w locked
          $catena snapshot restore .snapshots/first --replace; grep old small; rm extra; same tree/deep .snapshots/first/tree/deep
          $catena snapshot restore .snapshots/first/locked unlocked; same locked unlocked; test ! -w unlocked
          refused 'not in a snapshot' $catena snapshot restore small other",
     );
-    run("mkdir -m 1777 public");
+    run("mkdir -m 1777 public; $catena snapshot schedule public --every 60m --keep 2 | grep '^1h'
+         $catena snapshot schedule public --every 1h --stop | grep 'no schedules'");
     run_as(
         1001,
         &there,
