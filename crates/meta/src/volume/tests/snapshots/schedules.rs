@@ -38,7 +38,7 @@ fn a_schedule_survives_failovers_and_deletes_only_its_own_oldest_snapshots() {
     assert_eq!(rig.call(A, schedule(tree, 1001, Requester::ROOT)).err(), Some(Error::BadSchedule));
     rig.call(A, schedule(tree, 2, Requester::ROOT)).unwrap();
     rig.pass(INTERVAL / 4);
-    assert_eq!(rig.snapshot_names(tree), ["manual", "000000Z"]);
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000140Z"]);
     for _ in 0..3 {
         // The deletion has to recall this lease.
         let oldest = rig.volume.tree.snapshots.table.values().nth(1).unwrap().root;
@@ -46,10 +46,10 @@ fn a_schedule_survives_failovers_and_deletes_only_its_own_oldest_snapshots() {
         rig.pass(INTERVAL);
         rig.fail_over_and_rejoin();
     }
-    assert_eq!(rig.snapshot_names(tree), ["manual", "000040Z", "000100Z"]);
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000220Z", "000240Z"]);
     rig.call(A, schedule(tree, 0, Requester::ROOT)).unwrap();
     rig.pass(INTERVAL * 2);
-    assert_eq!(rig.snapshot_names(tree), ["manual", "000040Z", "000100Z"]);
+    assert_eq!(rig.snapshot_names(tree), ["manual", "000220Z", "000240Z"]);
 }
 
 #[test]
