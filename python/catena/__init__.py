@@ -3,8 +3,8 @@
 `CatenaFileSystem` is fsspec's `catena://`. Under it, `Client` has the calls of `os` and batched reads.
 """
 
-from ._client import Client
+from ._client import Client, Snapshot
 from ._file import File
 from ._fsspec import CatenaFileSystem
 
-__all__ = ["CatenaFileSystem", "Client", "File"]
+__all__ = ["CatenaFileSystem", "Client", "File", "Snapshot"]

@@ -31,6 +31,19 @@ class Settings:
     read_proxy: bool | None
 
 
+@dataclass(frozen=True)
+class Snapshot:
+    """One snapshot of a directory. Its files are under `.snapshots/NAME` there."""
+
+    name: str
+    created: float
+    """In seconds since the Unix epoch."""
+    inodes: int
+    """How many files, directories and links it holds."""
+    inode: int
+    """The number of its root. A later snapshot of the same name has another."""
+
+
 class Client:
     """A client of the cluster, as a mount is. It connects at its first call, and again in each forked child.
 
@@ -140,6 +153,25 @@ class Client:
         finally:
             handle.close()
 
+    def create_snapshot(self, path: Path, name: str) -> None:
+        """Freezes a directory's tree, with every write that has returned. Needs its owner, or root."""
+        self._session().create_snapshot(plain(path), name)
+
+    def delete_snapshot(self, path: Path, name: str) -> None:
+        """The space that only this snapshot used comes back in the background."""
+        self._session().delete_snapshot(plain(path), name)
+
+    def list_snapshots(self, path: Path) -> list[Snapshot]:
+        """Oldest first."""
+        return [Snapshot(*fields) for fields in self._session().list_snapshots(plain(path))]
+
+    def schedule_snapshots(self, path: Path, *, every_seconds: int, keep: int) -> None:
+        """Has the cluster take snapshots regularly, and delete all but the newest `keep` of them.
+
+        `keep=0` removes the schedule for that interval, and leaves its snapshots.
+        """
+        self._session().schedule_snapshots(plain(path), natural(every_seconds), natural(keep))
+
     def close(self) -> None:
         """Makes every write durable and hands back every lease, as the end of the process does.
 
@@ -166,7 +198,7 @@ class Client:
         return self._sessions.here().fill(self._connect)
 
     def _reading_session(self) -> Session:
-        """Once the process has its own client it reads through that, so reading its own writes recalls no lease."""
+        """A process that has its own client reads through it, so reading its own writes recalls no lease."""
         return self._sessions.here().value or self._reading_sessions.here().fill(self._connect_to_read)
 
     def _connect_to_read(self) -> Session:

@@ -106,5 +106,5 @@ def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> 
         exit(status)
 
 
-# Every forked worker ends with `os._exit`, which runs no handlers. Its leases would block other clients for 10 s.
+# Every forked worker ends with `os._exit`, which runs no handlers. Its leases would block others for 10 s.
 os._exit = _leave_and_exit

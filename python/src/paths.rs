@@ -5,7 +5,7 @@
 
 use catena_client::{
     AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Kind, NewTime, OpenOptions, ROOT,
-    RenameMode, Result,
+    RenameMode, Result, Schedule, SnapshotInfo,
 };
 use rustix::io::Errno;
 
@@ -69,10 +69,7 @@ impl<'a> Paths<'a> {
     }
 
     pub fn list(&self, path: &[u8]) -> Result<Vec<Vec<u8>>> {
-        let directory = self.walk(path, true)?.existing()?;
-        check_is_directory(&directory)?;
-        self.identity.check(&directory, READ)?;
-        self.backend.reader().list(directory.inode)
+        self.backend.reader().list(self.readable_directory(path)?)
     }
 
     pub fn open(&self, path: &[u8], opening: Opening) -> Result<(Attributes, Handle)> {
@@ -187,6 +184,40 @@ impl<'a> Paths<'a> {
         self.identity.check_owns(&inode).or_else(|_| self.identity.check(&inode, WRITE))?;
         let changes = AttributeChanges { accessed: now, modified: now, ..Default::default() };
         self.backend.client()?.setattr(inode.inode, None, changes).map(drop)
+    }
+
+    pub fn create_snapshot(&self, path: &[u8], name: &[u8]) -> Result<()> {
+        self.backend.client()?.create_snapshot(
+            self.identity.requester(),
+            self.readable_directory(path)?,
+            name,
+        )
+    }
+
+    pub fn delete_snapshot(&self, path: &[u8], name: &[u8]) -> Result<()> {
+        self.backend.client()?.delete_snapshot(
+            self.identity.requester(),
+            self.readable_directory(path)?,
+            name,
+        )
+    }
+
+    pub fn list_snapshots(&self, path: &[u8]) -> Result<Vec<SnapshotInfo>> {
+        self.backend.client()?.list_snapshots(self.readable_directory(path)?)
+    }
+
+    pub fn schedule_snapshots(&self, path: &[u8], schedule: Schedule) -> Result<()> {
+        self.backend.client()?.set_schedule(
+            self.identity.requester(),
+            self.readable_directory(path)?,
+            schedule,
+        )
+    }
+
+    fn readable_directory(&self, path: &[u8]) -> Result<InodeId> {
+        let directory = self.walk(path, true)?.existing()?;
+        check_is_directory(&directory)?;
+        self.identity.check(&directory, READ).map(|()| directory.inode)
     }
 
     fn creator(&self, entry: &Entry, permissions: u16) -> Result<Creator> {

@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result, default_host_cache_mib};
+use catena_client::{
+    Client, Config, InodeId, OpenOptions, RenameMode, Result, Schedule, SnapshotInfo, default_host_cache_mib,
+};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -169,6 +171,39 @@ impl Session {
 
     fn touch(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
         self.by_path(python, &path, |paths, path| paths.touch(path))
+    }
+
+    fn create_snapshot(&self, python: Python<'_>, path: OsString, name: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.create_snapshot(path, name.as_bytes()))
+    }
+
+    fn delete_snapshot(&self, python: Python<'_>, path: OsString, name: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.delete_snapshot(path, name.as_bytes()))
+    }
+
+    /// The fields of each `Snapshot`.
+    fn list_snapshots(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<(OsString, f64, u64, u64)>> {
+        let fields = |SnapshotInfo { name, root, created, inodes }| {
+            let created = created.seconds as f64 + f64::from(created.nanoseconds) / 1e9;
+            (OsString::from_vec(name), created, inodes, root.0)
+        };
+        Ok(self
+            .by_path(python, &path, |paths, path| paths.list_snapshots(path))?
+            .into_iter()
+            .map(fields)
+            .collect())
+    }
+
+    fn schedule_snapshots(
+        &self,
+        python: Python<'_>,
+        path: OsString,
+        interval_seconds: u32,
+        keep: u32,
+    ) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| {
+            paths.schedule_snapshots(path, Schedule { interval_seconds, keep })
+        })
     }
 }
 
