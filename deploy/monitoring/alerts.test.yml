@@ -28,6 +28,7 @@ tests:
       - {series: 'catena_mount_errors_total{errno="EDQUOT"}', values: 0+1x70}
       - {series: 'catena_cluster_free_bytes', values: 16x70}
       - {series: 'catena_cluster_capacity_bytes', values: 100x70}
+      - {series: 'catena_volume_failing_schedules', values: 0x70}
       - {series: 'catena_volume_limit_used', values: 79x70}
       - {series: 'catena_volume_limit', values: 100x70}
       - {series: 'catena_meta_commit_seconds_bucket{le="0.1"}', values: 0+95x70}
@@ -67,6 +68,7 @@ tests:
       - {series: 'catena_mount_errors_total{errno="EIO", instance="b"}', values: 0x30 1x10}
       - {series: 'catena_cluster_free_bytes', values: 14x40}
       - {series: 'catena_cluster_capacity_bytes', values: 100x40}
+      - {series: 'catena_volume_failing_schedules', values: 1x40}
       - {series: 'catena_volume_limit_used', values: 81x40}
       - {series: 'catena_volume_limit', values: 100x40}
       - {series: 'catena_meta_commit_seconds_bucket{le="0.1"}', values: 0+80x40}
@@ -100,6 +102,7 @@ tests:
           - {labels: '{alertname="CatenaRepairStuck"}', value: 1}
           - {labels: '{alertname="CatenaSpaceLow"}', value: 1}
           - {labels: '{alertname="CatenaVolumeNearLimit"}', value: 1}
+          - {labels: '{alertname="CatenaSnapshotScheduleFails"}', value: 1}
           - {labels: '{alertname="CatenaStoreSlow"}', value: 1}
           - {labels: '{alertname="CatenaCredentialsExpire"}', value: 1}
 

@@ -165,6 +165,14 @@ groups:
           summary: "Volume {{ $labels.volume }} has used {{ $value | humanizePercentage }} of its {{ $labels.limit }} limit"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenavolumenearlimit
 
+      - alert: CatenaSnapshotScheduleFails
+        expr: max without (instance) (catena_volume_failing_schedules) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volume {{ $labels.volume }} cannot take some of its scheduled snapshots"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenasnapshotschedulefails
+
       - alert: CatenaStoreSlow
         expr: histogram_quantile(0.9, sum by (volume, le) (rate(catena_meta_commit_seconds_bucket[5m]))) > 0.1
         for: 10m
