@@ -107,6 +107,7 @@ that earlier entries use. These recur everywhere:
 | [Snapshots in meta](snapshots-in-meta.md) | Freezing a tree of a million files at one instant, without copying it or stalling the volume |
 | [Copy on write](copy-on-write.md) | What an overwrite costs after a snapshot, when a chunk is freed, and what erasure coding would need |
 | [Caching snapshots on the hosts](snapshot-caching.md) | What the kernel keeps of a snapshot, and opens that do not reach meta |
+| [Snapshot commands and schedules](snapshot-commands.md) | Taking and restoring snapshots without credentials, retention, and what a million files and 100 snapshots cost |
 
 ## Reading
 
