@@ -1,20 +1,23 @@
 //! `catena snapshot restore`: brings a file or a tree back from a snapshot, without copying data.
 //!
 //! Everything is built in a private *staging directory* at the destination, and then renamed into place. So nobody sees
-//! half a tree, and no other user can redirect the work of root with a symbolic link. Only a regular file's contents need
-//! a request to the mount. The rest is ordinary system calls, for which the kernel checks the caller's permissions.
+//! half a tree. Only a regular file's contents need a request to the mount. The rest is ordinary system calls, for which
+//! the kernel checks the caller's permissions.
+//!
+//! Root may be restoring in a directory whose owner is hostile, and can replace any live name with a symbolic link at any
+//! time. So the snapshot's root and the destination are each opened once, following no link, and used by descriptor.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use catena_client::SNAPSHOTS_DIRECTORY;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use catena_client::{SNAPSHOTS_DIRECTORY, SnapshotInfo};
 use catena_mount::snapshots;
 use rustix::fs::{
     Access, AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags, access,
@@ -44,6 +47,16 @@ pub struct Options {
     replace: bool,
 }
 
+/// The snapshot that holds the source, kept open so that no rename can put another tree in its place.
+struct OpenSnapshot {
+    root: File,
+    root_path: PathBuf,
+    /// The live directory that it was taken of.
+    directory: PathBuf,
+    /// The source, relative to the root. Only its last name may be a symbolic link.
+    source: PathBuf,
+}
+
 /// What is to be restored below one existing directory.
 struct Plan {
     top: PathBuf,
@@ -65,10 +78,13 @@ struct Item {
 pub fn run(options: &Options) -> Result<()> {
     let cannot = || format!("cannot restore {}", show(&options.source));
     let source = resolve(&options.source).with_context(cannot)?;
-    let original = original_path(&source).with_context(cannot)?;
-    let destination = options.destination.as_deref().map_or(Ok(original), resolve).with_context(cannot)?;
-    let plan = Plan::new(&source, &destination, options.replace).with_context(cannot)?;
-    let restored = plan.carry_out().with_context(cannot)?;
+    let snapshot = OpenSnapshot::holding(&source).with_context(cannot)?;
+    let original = || Ok(snapshot.directory.components().chain(snapshot.source.components()).collect());
+    let destination = options.destination.as_deref().map_or_else(original, resolve).with_context(cannot)?;
+    let (plan, restored) = Plan::new(&snapshot.source_path(), &destination, options.replace)
+        .and_then(|plan| plan.carry_out().map(|restored| (plan, restored)))
+        .map_err(|error| snapshot.explain(&error))
+        .with_context(cannot)?;
     let kept = match plan.kept {
         0 => String::new(),
         kept => {
@@ -87,19 +103,49 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Takes `.snapshots/NAME` out of the path. A snapshot may hold an ordinary directory named `.snapshots`.
-fn original_path(source: &Path) -> Result<PathBuf> {
-    source.symlink_metadata()?;
-    for root in source.ancestors() {
-        let container =
-            root.parent().filter(|it| it.file_name() == Some(OsStr::from_bytes(SNAPSHOTS_DIRECTORY)));
-        let Some(directory) = container.and_then(Path::parent) else { continue };
-        let inode = root.symlink_metadata()?.ino();
-        if snapshots::list(open_directory(directory)?)?.iter().any(|snapshot| snapshot.root.0 == inode) {
-            return Ok(directory.components().chain(source.strip_prefix(root)?.components()).collect());
+impl OpenSnapshot {
+    /// `source` must be [resolved](resolve). A snapshot may hold an ordinary directory named `.snapshots`.
+    fn holding(source: &Path) -> Result<Self> {
+        let is_directory = source.symlink_metadata()?.is_dir();
+        for root_path in source.ancestors().skip(usize::from(!is_directory)) {
+            let container = root_path
+                .parent()
+                .filter(|it| it.file_name() == Some(OsStr::from_bytes(SNAPSHOTS_DIRECTORY)));
+            let Some(directory) = container.and_then(Path::parent) else { continue };
+            let (root, live) =
+                (File::from(open_below(CWD, root_path)?), File::from(open_directory(directory)?));
+            let found = root.metadata()?;
+            let is_root = |snapshot: &SnapshotInfo| snapshot.root.0 == found.ino();
+            if found.dev() == live.metadata()?.dev() && snapshots::list(live)?.iter().any(is_root) {
+                let source = source.strip_prefix(root_path)?.to_owned();
+                open_below(&root, source.parent().unwrap_or(&source))?;
+                return Ok(Self { root, root_path: root_path.into(), directory: directory.into(), source });
+            }
         }
+        bail!("it is not in a snapshot; give a path such as DIR/.snapshots/NAME or DIR/.snapshots/NAME/FILE")
     }
-    bail!("it is not in a snapshot; give a path such as DIR/.snapshots/NAME or DIR/.snapshots/NAME/FILE")
+
+    /// A path to the root that passes through no live directory.
+    fn descriptor_path(&self) -> String {
+        format!("/proc/self/fd/{}/.", self.root.as_raw_fd())
+    }
+
+    fn source_path(&self) -> PathBuf {
+        Path::new(&self.descriptor_path()).join(&self.source)
+    }
+
+    /// Gives the paths in an error as the user knows them.
+    fn explain(&self, error: &anyhow::Error) -> anyhow::Error {
+        anyhow!(format!("{error:#}").replace(&self.descriptor_path(), &show(&self.root_path)))
+    }
+}
+
+/// Opens a directory as a path only, and follows no symbolic link on the way.
+fn open_below(start: impl AsFd, path: &Path) -> io::Result<OwnedFd> {
+    let open =
+        |parent: BorrowedFd, name: &OsStr| openat(parent, name, NO_FOLLOW | OFlags::PATH, Mode::empty());
+    let first = open(start.as_fd(), OsStr::new(if path.is_absolute() { "/" } else { "." }))?;
+    Ok(path.iter().try_fold(first, |parent, name| open(parent.as_fd(), name))?)
 }
 
 fn metadata_if_present(path: &Path) -> Result<Option<Metadata>> {
@@ -155,7 +201,8 @@ impl Plan {
         if self.moves.is_empty() {
             return Ok(0);
         }
-        let top = open_directory(&self.top).with_context(|| show(&self.top))?;
+        let top = open_below(CWD, &self.top)
+            .with_context(|| format!("cannot reach {} without following a symbolic link", show(&self.top)))?;
         let name = format!(".catena-restore-{:x}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
         enter_new_directory(&top, &name).with_context(|| format!("cannot write in {}", show(&self.top)))?;
         let outcome = self.stage().and_then(|count| self.move_into_place(&top).map(|()| count));
@@ -230,11 +277,8 @@ fn make_directories(source: PathBuf, staged: PathBuf, items: &mut Vec<Item>) -> 
 
 /// Follows no symbolic link below `top`.
 fn rename_below(staged: &Path, top: &OwnedFd, destination: &Path, flags: RenameFlags) -> io::Result<()> {
-    let (mut directory, mut names) = (top.try_clone()?, destination.iter());
-    let name = names.next_back().ok_or(ErrorKind::InvalidInput)?;
-    for name in names {
-        directory = openat(directory, name, NO_FOLLOW | OFlags::PATH, Mode::empty())?;
-    }
+    let (parent, name) = destination.parent().zip(destination.file_name()).ok_or(ErrorKind::InvalidInput)?;
+    let directory = open_below(top, parent)?;
     // A directory can be given a new parent only while it is writable.
     let found = staged.symlink_metadata()?;
     let read_only = (found.is_dir() && found.mode() & 0o200 == 0).then(|| {

@@ -64,6 +64,8 @@ fn a_tree_comes_back_with_its_attributes_and_only_owners_change_snapshots() {
          $catena snapshot restore .snapshots/first/locked unlocked; same locked unlocked; test ! -w unlocked
          refused 'not in a snapshot' $catena snapshot restore small other",
     );
+    run("mkdir elsewhere; cd data; mv tree moved; ln -s ../elsewhere tree
+         refused 'symbolic link' $catena snapshot restore .snapshots/first/tree/symlink; rm tree; mv moved tree");
     run("mkdir -m 1777 public; $catena snapshot schedule public --every 60m --keep 2 | grep '^1h'
          $catena snapshot schedule public --every 1h --stop | grep 'no schedules'");
     run_as(
