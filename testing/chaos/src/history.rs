@@ -81,6 +81,10 @@ pub enum Request {
     Truncate {
         size: u64,
     },
+    Punch {
+        offset: u64,
+        length: u64,
+    },
     Stat,
     ChangeMode {
         permissions: u32,
@@ -102,6 +106,17 @@ pub enum Request {
         wait: bool,
     },
     Unlock,
+    /// The call's path is where the snapshot appears.
+    CreateSnapshot,
+    DeleteSnapshot,
+    /// Makes a new file from one in a snapshot.
+    Restore {
+        to: String,
+    },
+    /// A `catena` command that reports on the whole cluster; answered with [`Reply::Done`] or [`Reply::Unmet`].
+    Inspect {
+        command: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -172,6 +187,8 @@ pub enum Reply {
     Names(Vec<String>),
     /// The name exists, or another holds the lock.
     Taken,
+    /// The last report of a command that never reported what was expected.
+    Unmet(String),
     ShortWrite(u64),
     Failed(i32),
     /// The call never returned.

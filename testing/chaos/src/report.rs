@@ -85,7 +85,7 @@ impl fmt::Display for Report {
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;
         writeln!(
             out,
-            "Calls that failed: {} (allowed only on a host that was hit or crashed)",
+            "Calls that failed: {} (allowed only on a host that was hit or crashed, or in a deleted snapshot)",
             self.excused_errors
         )?;
         let faults: usize = self.stalls.values().map(|stats| stats.faults).sum();

@@ -14,7 +14,7 @@ use crate::Random;
 use crate::faults::{Action, Injector, Menu};
 use crate::history::History;
 use crate::python::{Contact, PythonHosts};
-use crate::recorder::Script;
+use crate::recorder::{Operator, Script};
 use crate::report::Report;
 use crate::round::{Load, Round};
 
@@ -102,8 +102,12 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
         );
         let roots = lab.mounts().iter().map(|mount| mount.join(format!("chaos-{name}"))).collect();
         let sees_callers = lab.plan().mounts_see_callers();
-        let script =
-            Script { sees_callers, ..Script::new(roots, menu.spared(), random.random(), &config.load) };
+        let operator = Some(Operator { binary: binary.into(), lab: lab.directory().root().into() });
+        let script = Script {
+            sees_callers,
+            operator,
+            ..Script::new(roots, menu.spared(), random.random(), &config.load)
+        };
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
         let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
         fs::create_dir_all(&directory)?;

@@ -81,7 +81,7 @@ fn can_be_interrupted(call: &Call) -> bool {
     match call.request {
         Request::Open(mode) => mode.access == Access::Create,
         Request::Make(_) | Request::Remove(_) | Request::Link { .. } | Request::Rename { .. } => true,
-        Request::ChangeMode { .. } => true,
+        Request::ChangeMode { .. } | Request::CreateSnapshot | Request::DeleteSnapshot => true,
         _ => changes_contents(call),
     }
 }

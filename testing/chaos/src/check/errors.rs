@@ -1,11 +1,12 @@
 //! Checks errors. No error may reach an application unless its own host was hit, or the error reports writes
-//! that were dropped then, or [`Crashes`] excuses it. A failed write-back must keep being reported.
+//! that were dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
 
 use std::collections::HashMap;
 
 use super::Violation;
 use super::crashes::Crashes;
 use crate::history::{Call, Flush, History, Reply, Request};
+use crate::workloads::snapshots;
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
 const HOST_LOST: [i32; 3] = [libc::EIO, libc::ENOTCONN, libc::ECONNABORTED];
@@ -14,7 +15,9 @@ pub fn check(history: &History) -> Vec<Violation> {
     let crashes = Crashes::new(history);
     let failed =
         history.calls.iter().filter(|call| matches!(call.reply, Reply::Failed(_) | Reply::ShortWrite(_)));
-    let unexcused = failed.filter(|call| !crashes.excuse(call) && !is_excused(history, call));
+    let was_deleted = snapshots::is_excused_by_deletion(history);
+    let unexcused =
+        failed.filter(|call| !was_deleted(call) && !crashes.excuse(call) && !is_excused(history, call));
     let errors = unexcused.map(|call| Violation::new("an error reached an application", [call]));
     errors.chain(forgotten_failures(history)).collect()
 }
@@ -59,7 +62,7 @@ fn may_be_dropped(history: &History, call: &Call) -> bool {
 }
 
 pub(super) fn changes_contents(call: &Call) -> bool {
-    call.writes() || matches!(call.request, Request::Truncate { .. })
+    call.writes() || matches!(call.request, Request::Truncate { .. } | Request::Punch { .. })
 }
 
 pub(super) fn is_sync(history: &History, call: &Call) -> bool {

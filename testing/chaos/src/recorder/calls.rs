@@ -130,6 +130,10 @@ impl File<'_> {
         self.begin(Request::Truncate { size }).perform(|| self.descriptor().truncate(size))
     }
 
+    pub fn punch(&self, offset: u64, length: u64) -> Outcome {
+        self.begin(Request::Punch { offset, length }).perform(|| self.descriptor().punch(offset, length))
+    }
+
     pub fn sync(&self, data_only: bool) -> Outcome {
         self.begin(Request::Sync { data_only }).perform(|| self.descriptor().sync(data_only))
     }

@@ -25,6 +25,7 @@ pub trait Descriptor: Send {
     fn read(&self, bytes: &mut [u8], offset: u64) -> Result<usize>;
     fn stat(&self) -> Result<Status>;
     fn truncate(&self, size: u64) -> Result<()>;
+    fn punch(&self, offset: u64, length: u64) -> Result<()>;
     fn sync(&self, data_only: bool) -> Result<()>;
     fn lock(&self, style: LockStyle, operation: FlockOperation) -> Result<()>;
     fn close(self: Box<Self>) -> Result<()>;

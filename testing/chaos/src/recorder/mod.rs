@@ -4,6 +4,7 @@
 //! is restarted would. The conductor kills the process when the round is over.
 
 mod calls;
+mod commands;
 mod host;
 mod mounted;
 mod package;
@@ -24,6 +25,8 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 pub use self::calls::{File, LockStyle};
+pub use self::commands::Operator;
+use self::commands::Shells;
 use self::host::Host;
 use self::mounted::Mounted;
 use self::package::Package;
@@ -33,7 +36,7 @@ use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
 use crate::pattern::Pattern;
 use crate::python::{self, FIRST_PYTHON_HOST};
 use crate::round::Load;
-use crate::workloads::{self, Workload};
+use crate::workloads::{self, Workload, snapshots};
 
 pub const SCRIPT_FILE: &str = "script.json";
 /// Appears once every workload runs.
@@ -51,16 +54,20 @@ pub struct Script {
     pub has_twins: bool,
     /// The mounts can inspect their callers, so no call is ambiguous, and `EINTR` is an error like any other.
     pub sees_callers: bool,
+    /// None where the recorder may not manage the cluster, or the cluster may be too old for snapshots.
+    pub operator: Option<Operator>,
 }
 
 impl Script {
     pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
         let (workloads, has_twins) = (load.workloads.clone(), load.python.is_some());
-        Self { roots, spared, seed, workloads, has_twins, sees_callers: false }
+        Self { roots, spared, seed, workloads, has_twins, sees_callers: false, operator: None }
     }
 
     pub fn chosen(&self) -> Vec<&'static Workload> {
-        workloads::named(&self.workloads).collect()
+        let can_run =
+            |workload: &&Workload| self.operator.is_some() || workload.name != snapshots::WORKLOAD.name;
+        workloads::named(&self.workloads).filter(can_run).collect()
     }
 
     /// The Python hosts do not outlive the crash.
@@ -99,6 +106,7 @@ pub type Outcome<T = ()> = Result<T, Failed>;
 pub struct Recorder {
     script: Script,
     hosts: BTreeMap<u16, Box<dyn Host>>,
+    shells: Shells,
     log: fs::File,
     next_id: AtomicU64,
     /// For a reader, the call that entered its directory. Calls by path go through that directory, as through a descriptor.
@@ -115,7 +123,9 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
     };
     let log = fs::File::options().create(true).append(true).open(round.join(name))?;
     let hosts = script.hosts(round, audit)?;
-    let recorder = Recorder { script, hosts, log, next_id: first_id.into(), working_directory: None };
+    let shells =
+        script.operator.as_ref().map(|it| Shells::start(&it.binary)).transpose()?.unwrap_or_default();
+    let recorder = Recorder { script, hosts, shells, log, next_id: first_id.into(), working_directory: None };
     let recorder: &Recorder = Box::leak(Box::new(recorder));
     let chosen = recorder.script.chosen().into_iter();
     if audit {

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use catena_harness::mapping::{Mapper, Mapping};
-use rustix::fs::{self, FlockOperation, OFlags};
+use rustix::fs::{self, FallocateFlags, FlockOperation, OFlags};
 use rustix::io::{self, Errno, ReadWriteFlags, Result};
 
 use super::LockStyle;
@@ -137,6 +137,11 @@ impl Descriptor for Opened {
 
     fn truncate(&self, size: u64) -> Result<()> {
         self.retried(|| fs::ftruncate(&self.descriptor, size))
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.retried(|| fs::fallocate(&self.descriptor, flags, offset, length))
     }
 
     fn sync(&self, data_only: bool) -> Result<()> {

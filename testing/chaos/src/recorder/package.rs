@@ -119,6 +119,10 @@ impl Descriptor for File {
         self.connection.call("truncate", json!([size])).map_err(errno)
     }
 
+    fn punch(&self, _: u64, _: u64) -> Result<()> {
+        Err(Errno::NOTSUP)
+    }
+
     fn sync(&self, _: bool) -> Result<()> {
         self.connection.call("sync", json!([])).map_err(errno)
     }

@@ -80,7 +80,8 @@ impl Reader {
         let host = Mounted { root: PathBuf::new(), mapper, sees_callers: false };
         let hosts = BTreeMap::from([(self.mount, Box::new(host) as Box<dyn Host>)]);
         let next_id = (FIRST_READER_ID + self.number() * IDS_PER_READER).into();
-        let mut recorder = Recorder { script, hosts, log, next_id, working_directory: None };
+        let mut recorder =
+            Recorder { script, hosts, shells: Default::default(), log, next_id, working_directory: None };
         let begun = recorder.begin(self.mount, ".", None, Request::Open(Mode::default()));
         let id = begun.id;
         _ = begun.perform(|| Ok(()));

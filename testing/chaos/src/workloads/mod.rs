@@ -13,6 +13,7 @@ mod names;
 mod overwrite;
 mod resize;
 mod slices;
+pub mod snapshots;
 
 use rand::RngExt;
 
@@ -31,7 +32,7 @@ pub struct Workload {
     pub check: fn(&History, &[&Call]) -> Vec<Violation>,
 }
 
-pub static ALL: [Workload; 12] = [
+pub static ALL: [Workload; 13] = [
     overwrite::WORKLOAD,
     resize::WORKLOAD,
     names::WORKLOAD,
@@ -44,6 +45,7 @@ pub static ALL: [Workload; 12] = [
     mappings::WORKLOAD,
     moves::WORKLOAD,
     kept::WORKLOAD,
+    snapshots::WORKLOAD,
 ];
 
 /// All of them, if none is named.

@@ -1,0 +1,288 @@
+//! What must hold of snapshots.
+//!
+//! - There is one moment, within the command that created a snapshot, at which all its facts were true. So it
+//!   has every change that returned earlier and none that began later, and it is atomic over the tree.
+//! - Every read of a snapshot's file gives the same answer, on any host, and also after the snapshot has been deleted.
+//! - A snapshot can be opened from its creation until its deletion, and at no other time.
+//! - Each fact that a read of the live tree shows was true during that read.
+//! - A restored file has its snapshot's bytes, except where it has been written since.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::facts::{self, Window, facts, is_change, name_made};
+use super::{GRID, NAMES, RESTORED, SNAPSHOTS, TREE, length_of};
+use crate::check::{Violation, group_by};
+use crate::history::{Call, History, NEVER, Reply, Request, Run, Stamp};
+
+/// One use of a snapshot's name.
+#[derive(Clone, Copy)]
+struct Snapshot<'a> {
+    create: &'a Call,
+    delete: Option<&'a Call>,
+}
+
+/// The calls that changed each file or directory, by its name in the tree.
+type Changes<'a> = HashMap<&'a str, Vec<&'a Call>>;
+/// The reads of each file or directory of one snapshot.
+type Reads<'a> = BTreeMap<&'a str, Vec<&'a Call>>;
+
+/// Splits a path in a snapshot into the snapshot's root and the rest.
+fn split(path: &str) -> Option<(&str, &str)> {
+    let inside = path.strip_prefix(SNAPSHOTS)?.strip_prefix('/')?;
+    let (name, rest) = inside.split_once('/').unwrap_or((inside, ""));
+    Some((&path[..SNAPSHOTS.len() + 1 + name.len()], rest))
+}
+
+fn in_tree(path: &str) -> Option<&str> {
+    path.strip_prefix(TREE)?.strip_prefix('/').filter(|_| !path.starts_with(SNAPSHOTS))
+}
+
+fn snapshots<'a>(calls: impl Iterator<Item = &'a Call>) -> Vec<Snapshot<'a>> {
+    let mut all: Vec<Snapshot<'_>> = Vec::new();
+    for call in calls {
+        match call.request {
+            Request::CreateSnapshot => all.push(Snapshot { create: call, delete: None }),
+            Request::DeleteSnapshot => {
+                if let Some(last) = all.iter_mut().rfind(|snapshot| snapshot.create.path == call.path) {
+                    last.delete.get_or_insert(call);
+                }
+            }
+            _ => {}
+        }
+    }
+    all
+}
+
+impl Snapshot<'_> {
+    fn may_exist_during(&self, call: &Call) -> bool {
+        self.create.start <= call.end && call.start <= self.delete.map_or(NEVER, Call::settled)
+    }
+
+    fn exists_throughout(&self, history: &History, call: &Call) -> bool {
+        self.create.settled() < history.opened(call)
+            && self.delete.is_none_or(|delete| call.end < delete.start)
+    }
+}
+
+/// Whether the call failed in a snapshot that may not have existed for all of the time since the call's file was opened.
+pub fn is_excused_by_deletion(history: &History) -> impl Fn(&Call) -> bool {
+    let all = snapshots(history.calls.iter());
+    move |call| {
+        let Some((root, _)) = split(&call.path) else { return false };
+        let mut named = all.iter().filter(|snapshot| snapshot.create.path == root);
+        matches!(call.reply, Reply::Failed(libc::ENOENT | libc::ESTALE | libc::EIO))
+            && !matches!(call.request, Request::CreateSnapshot | Request::DeleteSnapshot)
+            && !named.any(|snapshot| snapshot.exists_throughout(history, call))
+    }
+}
+
+pub fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
+    let (all, changes) = (snapshots(calls.iter().copied()), changes(calls));
+    let restored = Vec::from_iter(calls.iter().copied().filter(|call| call.path.starts_with(RESTORED)));
+    let restored = group_by(&restored, |call| call.path.as_str());
+    let mut reads = vec![Reads::new(); all.len()];
+    let mut violations = Vec::from_iter(restored.values().filter_map(|calls| check_restored(calls)));
+    for &call in calls.iter().filter(|call| call.answered()) {
+        violations.extend(check_alone(call));
+        if let Some(name) = in_tree(&call.path).filter(|_| shows_state(call)) {
+            violations.extend(windows(history, &changes, name, call, call).err());
+        }
+        let Some((root, name)) = split(&call.path) else { continue };
+        let opening = call.handle.and_then(|handle| history.call(handle)).unwrap_or(call);
+        let named = || all.iter().enumerate().filter(|(_, snapshot)| snapshot.create.path == root);
+        if call.reply == Reply::Absent {
+            let existing = named().find(|(_, snapshot)| snapshot.exists_throughout(history, call));
+            violations
+                .extend(existing.map(|(_, it)| Violation::new("a snapshot is missing", [it.create, call])));
+            continue;
+        }
+        // The first read of a restored file is a read of its snapshot.
+        let read = match &call.request {
+            Request::Restore { to } => restored.get(to.as_str()).and_then(|calls| reads_among(calls).next()),
+            _ => Some(call).filter(|call| shows_state(call)),
+        };
+        match Vec::from_iter(named().filter(|(_, snapshot)| snapshot.may_exist_during(opening)))[..] {
+            [] => {
+                let delete =
+                    named().filter_map(|(_, it)| it.delete).rfind(|delete| delete.end < opening.start);
+                violations.push(Violation::new(
+                    "a deleted snapshot was found",
+                    delete.into_iter().chain([opening]),
+                ));
+            }
+            [(index, _)] => reads[index].entry(name).or_default().extend(read),
+            // The name was used again during the opening, so either snapshot's bytes are right.
+            ref several => violations.extend(read.and_then(|read| {
+                let verdicts =
+                    several.iter().map(|(_, it)| windows(history, &changes, name, read, it.create).err());
+                verdicts.collect::<Option<Vec<_>>>()?.pop()
+            })),
+        }
+    }
+    let snapshots = all.iter().zip(&reads);
+    violations.extend(
+        snapshots.filter_map(|(it, reads)| check_snapshot(history, &changes, it.create, reads).err()),
+    );
+    violations
+}
+
+fn shows_state(call: &Call) -> bool {
+    matches!(call.reply, Reply::Runs(_) | Reply::Records(..) | Reply::Names(_))
+}
+
+fn reads_among<'a>(calls: &[&'a Call]) -> impl Iterator<Item = &'a Call> {
+    calls.iter().copied().filter(|call| shows_state(call))
+}
+
+fn changes<'a>(calls: &[&'a Call]) -> Changes<'a> {
+    let mut changes = Changes::new();
+    for &call in calls.iter().filter(|call| is_change(call)) {
+        let Some(name) = in_tree(name_made(call).unwrap_or(&call.path)) else { continue };
+        changes.entry(if name.starts_with(NAMES) { NAMES } else { name }).or_default().push(call);
+    }
+    changes
+}
+
+/// The answers that can be judged without any other call.
+fn check_alone(call: &Call) -> Option<Violation> {
+    match (&call.request, &call.reply) {
+        (&Request::Compare { stamp, .. }, &Reply::Matched { right, read })
+            if [right, read] != [length_of(stamp); 2] =>
+        {
+            Some(Violation::new("a finished file in a snapshot has wrong bytes", [call]))
+        }
+        (_, Reply::Unmet(_)) => {
+            Some(Violation::new("fsck failed, or the space of snapshots did not come back", [call]))
+        }
+        _ => None,
+    }
+}
+
+/// For each fact that `read` shows, the whole time in which it can have been true. Each must overlap the call `during`.
+fn windows<'a>(
+    history: &History,
+    changes: &Changes<'a>,
+    name: &str,
+    read: &Call,
+    during: &Call,
+) -> Result<Vec<Window<'a>>, Violation> {
+    let changes = changes.get(name).map_or(&[][..], Vec::as_slice);
+    let what = match during.request {
+        Request::CreateSnapshot => "a snapshot shows what its tree did not hold while it was taken",
+        _ => "a live file or directory shows what it did not hold during the read",
+    };
+    let facts = facts(&read.reply, changes).ok_or_else(|| Violation::new(what, [during, read]))?;
+    let whole = |windows: Vec<Window<'a>>| Window {
+        opened_by: windows.iter().min_by_key(|window| window.from()).and_then(|window| window.opened_by),
+        closed_by: windows.iter().max_by_key(|window| window.until()).and_then(|window| window.closed_by),
+    };
+    let windows = facts.iter().map(|fact| fact.windows(history, changes, during).map(whole));
+    windows
+        .collect::<Result<_, _>>()
+        .map_err(|undone| Violation::new(what, undone.into_iter().chain([during, read])))
+}
+
+fn check_snapshot(
+    history: &History,
+    changes: &Changes<'_>,
+    create: &Call,
+    reads: &Reads<'_>,
+) -> Result<(), Violation> {
+    let mut all = Vec::new();
+    for (name, reads) in reads {
+        let Some(&first) = reads.first() else { continue };
+        if let Some(other) = reads.iter().find(|other| other.reply != first.reply) {
+            return Err(Violation::new("a snapshot changed", [create, first, other]));
+        }
+        all.extend(windows(history, changes, name, first, create)?.into_iter().map(|window| (window, first)));
+    }
+    let newest = all.iter().max_by_key(|(window, _)| window.from());
+    match newest.zip(all.iter().min_by_key(|(window, _)| window.until())) {
+        Some(((has, one), (lacks, other))) if lacks.until() < has.from() => Err(Violation::new(
+            "a snapshot has a change, and lacks an earlier one",
+            [create, one, other].into_iter().chain(has.opened_by).chain(lacks.closed_by),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// One actor reads the file, writes to it once, and reads it again.
+fn check_restored(calls: &[&Call]) -> Option<Violation> {
+    let [before, after] = Vec::from_iter(reads_among(calls))[..] else { return None };
+    let write = calls.iter().find(|call| call.writes())?;
+    let (Reply::Runs(old), &Request::Write { offset, length, stamp }, Reply::Runs(new)) =
+        (&before.reply, &write.request, &after.reply)
+    else {
+        return None;
+    };
+    let expected = |word| if (offset..offset + length).contains(&word) { stamp } else { stamp_at(old, word) };
+    let starts = new.iter().scan(0, |end, run| Some(std::mem::replace(end, *end + run.length)));
+    let is_right = facts::size(new) == facts::size(old).max(offset + length)
+        && starts.chain(GRID).all(|word| stamp_at(new, word) == expected(word));
+    (!is_right).then(|| Violation::new("a restored file has wrong bytes", [before, write, after]))
+}
+
+/// Zero past the end.
+fn stamp_at(runs: &[Run], offset: u64) -> Stamp {
+    let mut end = 0;
+    let holds_offset = |run: &&Run| {
+        end += run.length;
+        offset < end
+    };
+    runs.iter().find(holds_offset).map_or(0, |run| run.stamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::errors;
+    use crate::check::sketch::{Sketch, runs, write};
+
+    const ROOT: &str = "snapshots/tree/.snapshots/a";
+    const READ: Request = Request::Read { offset: 0, length: 4096 };
+
+    fn write_pair(sketch: &mut Sketch, stamp: Stamp) {
+        for name in ["first", "second"] {
+            let file = sketch.open_to_write(1, &format!("{TREE}/{name}"));
+            sketch.through(file, write(0, 8, stamp), Reply::Done);
+        }
+    }
+
+    fn showing(sketch: &Sketch, name: &str, stamp: Stamp) -> Sketch {
+        sketch.and(0, &format!("{ROOT}/{name}"), READ, Reply::Runs(runs(&[(stamp, 8)])))
+    }
+
+    /// Stamps 1 and 2 are written before the command, 3 during it, and 4 after it.
+    fn taken() -> Sketch {
+        let mut sketch = Sketch::default();
+        [1, 2].into_iter().for_each(|stamp| write_pair(&mut sketch, stamp));
+        sketch.call(0, ROOT, Request::CreateSnapshot, Reply::Done).end += 40;
+        [3, 4].into_iter().for_each(|stamp| write_pair(&mut sketch, stamp));
+        sketch
+    }
+
+    #[test]
+    fn a_snapshot_shows_one_moment_of_its_command_for_ever() {
+        let verdict =
+            |(first, second)| showing(&showing(&taken(), "first", first), "second", second).verdict(check);
+        assert_eq!([(2, 2), (3, 2), (3, 3)].map(verdict), [""; 3]);
+        assert!([(1, 2), (4, 3), (9, 2)].map(verdict).iter().all(|what| what.contains("did not hold")));
+        assert_eq!(verdict((2, 3)), "a snapshot has a change, and lacks an earlier one");
+        assert_eq!(showing(&showing(&taken(), "first", 2), "first", 3).verdict(check), "a snapshot changed");
+    }
+
+    #[test]
+    fn only_a_deleted_snapshot_may_fail_and_it_cannot_be_opened_again() {
+        let mut sketch = taken();
+        let file = sketch.open(0, &format!("{ROOT}/first"));
+        let fails = |sketch: &Sketch| sketch.then(|it| _ = it.through(file, READ, Reply::Failed(libc::EIO)));
+        assert_eq!(errors::check(&fails(&sketch).history()).len(), 1);
+        sketch.call(0, ROOT, Request::DeleteSnapshot, Reply::Done);
+        assert_eq!(showing(&sketch, "first", 2).verdict(check), "a deleted snapshot was found");
+        sketch.call(0, ROOT, Request::CreateSnapshot, Reply::Done);
+        assert!(errors::check(&fails(&sketch).history()).is_empty());
+        assert_eq!(showing(&sketch, "first", 4).verdict(check), "");
+        sketch.through(file, READ, Reply::Runs(runs(&[(4, 8)])));
+        assert!(sketch.verdict(check).contains("did not hold"));
+    }
+}
