@@ -144,10 +144,17 @@ impl Bug {
 #[cfg(all(feature = "sabotage", debug_assertions))]
 thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
 
+/// The bug that the variable `CATENA_PLANTED_BUG` names, which is on in every thread. A lab's nodes inherit the variable.
+#[cfg(all(feature = "sabotage", debug_assertions))]
+static PLANTED_IN_PROCESS: std::sync::LazyLock<Option<Bug>> = std::sync::LazyLock::new(|| {
+    let name = std::env::var("CATENA_PLANTED_BUG").ok()?;
+    Some(*Bug::FOR_CHAOS.iter().find(|bug| format!("{bug:?}") == name).expect("the bug is one for chaos"))
+});
+
 #[cfg(all(feature = "sabotage", debug_assertions))]
 impl Bug {
     pub fn is_on(self) -> bool {
-        PLANTED.get() == Some(self)
+        PLANTED.get() == Some(self) || *PLANTED_IN_PROCESS == Some(self)
     }
 
     /// Switches the bug on for the rest of this thread's life.
