@@ -108,6 +108,7 @@ that earlier entries use. These recur everywhere:
 | [Copy on write](copy-on-write.md) | What an overwrite costs after a snapshot, when a chunk is freed, and what erasure coding would need |
 | [Caching snapshots on the hosts](snapshot-caching.md) | What the kernel keeps of a snapshot, and opens that do not reach meta |
 | [Snapshot commands and schedules](snapshot-commands.md) | Taking and restoring snapshots without credentials, retention, and what a million files and 100 snapshots cost |
+| [Checking snapshots from outside](snapshot-chaos.md) | How chaos proves that a snapshot is one moment of its tree, and the planted bugs that it catches |
 
 ## Reading
 
