@@ -59,11 +59,11 @@ impl Shells {
 
 /// A lost host excuses `EIO`, so the messages that make a claim about names must not become that.
 fn errno_of(message: &str) -> Errno {
-    let says = |phrases: [&str; 2]| phrases.iter().any(|phrase| message.contains(phrase));
-    if says(["already has", "exists"]) {
-        Errno::EXIST
-    } else if says(["no snapshot of that name", "No such file"]) {
+    let says = |phrases: &[&str]| phrases.iter().any(|phrase| message.contains(phrase));
+    if says(&["no snapshot of that name", "No such file", "no longer exists"]) {
         Errno::NOENT
+    } else if says(&["already has", "exists"]) {
+        Errno::EXIST
     } else {
         Errno::IO
     }
