@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use catena_chunks::Class;
 use catena_monitor::{Encoder, Histogram, Labels};
@@ -71,7 +70,6 @@ fn measure_drive(target: &Target, labels: Labels, encoder: &mut Encoder) {
     encoder.gauge("catena_drive_free_bytes", labels, free, "Space that is free for chunks.");
     encoder.gauge("catena_drive_file_system_full", labels, drive.is_file_system_full(), "Something else has filled the drive's file system.");
     encoder.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
-    encoder.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
     encoder.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of the drive's oldest unfinished transfer.");
     for class in Class::ALL {
         let name = class.name();
@@ -80,12 +78,10 @@ fn measure_drive(target: &Target, labels: Labels, encoder: &mut Encoder) {
     }
     encoder.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
     encoder.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
-    encoder.counter("catena_drive_busy_seconds_total", labels, Duration::from_micros(counters.busy_us), "Time with a write in progress.");
     for (name, count, help) in [
         ("catena_drive_read_bytes_total", counters.read_bytes, "Sent to readers."),
         ("catena_drive_written_bytes_total", counters.written_bytes, "Written as a member of a chain."),
         ("catena_drive_dirty_reads_total", counters.dirty_reads, "Reads that had to wait because a write to the chunk was committing."),
-        ("catena_drive_version_queries_total", counters.version_queries, "Queries to a chain's tail for a chunk's committed version."),
         ("catena_drive_copied_bytes_total", counters.copied_bytes, "Received in repairs and moves."),
         ("catena_drive_scrubbed_bytes_total", counters.scrubbed_bytes, "Verified by the scrubber."),
         ("catena_drive_read_errors_total", drive.read_errors(), "Reads that the device failed."),
