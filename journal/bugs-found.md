@@ -164,3 +164,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a user who had stopped their own mount's supervisor made `catena remount --all`, and so the package's installation, wait for ever | The caller waited for the answer without a limit | It gives up on that mount after 180 s | `a_supervisor_that_never_answers_does_not_hang_its_caller` |
 | Chaos: **punched bytes reappeared after a mount's serving process crashed** | A hole in a snapshotted chunk is made in a copy, and `fallocate` returned before the copy was committed | A punch in a file that has frozen chunks commits before it returns | `a_hole_in_a_frozen_chunk_or_in_its_new_copy_is_committed_when_the_punch_returns` |
 | A review of snapshots: root restored a user's tree, and the user got 495 copies of a private file of root's | `catena snapshot restore` looked up each source by its path, so the user could swap the directory for symbolic links meanwhile. A link on the way to the default destination was followed too | The snapshot's root and the destination are opened once, following no link, and used by descriptor | `a_tree_comes_back_with_its_attributes_and_only_owners_change_snapshots` (the destination only) |
+| `make test-monitoring`: a storage server with three drives exported 207 series, over the limit of 200 | Metrics for caches, queues and faulty drives had been added, and none removed | Three per-drive metrics that repeated others are gone | `make test-monitoring` |
+| `make test-monitoring`: an alert named `catena_cluster_unreachable_from`, which Prometheus did not know | The manager left out a metric's name and help while it had no samples | They are always given | `make test-monitoring` |

@@ -34,10 +34,8 @@ pub fn measure(leadership: &Leadership, status: Option<&Status>, encoder: &mut E
     ] {
         encoder.gauge("catena_cluster_chains", &[("state", &state)], count, "Chains, by how many members answer.");
     }
-    for server in &status.unreachable {
-        let labels: Labels = &[("service", &server.service), ("address", &server.address)];
-        encoder.gauge("catena_cluster_unreachable_from", labels, server.machines, "Machines that cannot reach a manager or a meta server.");
-    }
+    let unreachable = status.unreachable.iter().map(|it| ([("service", it.service.to_string()), ("address", it.address.to_string())], it.machines));
+    encoder.gauges("catena_cluster_unreachable_from", unreachable, "Machines that cannot reach a manager or a meta server.");
     encoder.gauge("catena_cluster_partitioned_hosts", &[], status.partitioned_hosts.len(), "Hosts that cannot reach a storage server which is up.");
     measure_work(status, encoder);
     measure_fleet(status, encoder);
@@ -63,9 +61,8 @@ fn measure_fleet(status: &Status, encoder: &mut Encoder) {
         let count = status.targets().filter(|target| target.state == state).count();
         encoder.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
     }
-    for part in &status.faulty_parts {
-        encoder.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives, links and paths that are up, but slow or stalled.");
-    }
+    let faulty = status.faulty_parts.iter().map(|part| ([("part", &part.name)], true));
+    encoder.gauges("catena_cluster_faulty_part", faulty, "Drives, links and paths that are up, but slow or stalled.");
     for server in &status.servers {
         let labels: Labels = &[("server", &server.name), ("domain", &server.domain)];
         encoder.gauge("catena_cluster_server_up", labels, server.up, "1 if the storage server's heartbeats are arriving.");

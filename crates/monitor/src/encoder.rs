@@ -47,6 +47,20 @@ impl Encoder {
         sample(self.family(name, "gauge", help), name, labels, value);
     }
 
+    /// A gauge with a sample for each item of a list, which is often empty. Its name and help are given even then, so
+    /// that an operator can find it before anything has gone wrong.
+    pub fn gauges<const N: usize>(
+        &mut self,
+        name: &'static str,
+        samples: impl IntoIterator<Item = ([(&'static str, impl Display); N], impl MetricValue)>,
+        help: &str,
+    ) {
+        let text = self.family(name, "gauge", help);
+        for (labels, value) in samples {
+            sample(text, name, &labels.each_ref().map(|(key, value)| (*key, value as &dyn Display)), value);
+        }
+    }
+
     pub fn counter(&mut self, name: &'static str, labels: Labels, value: impl MetricValue, help: &str) {
         sample(self.family(name, "counter", help), name, labels, value);
     }
