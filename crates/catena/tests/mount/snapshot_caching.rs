@@ -37,7 +37,12 @@ fn a_snapshot_is_served_by_the_kernel_and_its_name_can_be_used_again() {
         assert_eq!(rustix::fs::statat(&top, "later", flags).unwrap_err(), rustix::io::Errno::NOENT);
     };
     use_caches();
+    let crashed = lab.process_id(mount);
     lab.crash(mount).unwrap();
+    use_caches();
+    // Cached calls do not wait for the next serving process, which is the one to stop. `statvfs` does.
+    eventually(|| lab.process_id(mount) != crashed);
+    rustix::fs::statvfs(&here).unwrap();
     use_caches();
     let server = Pid::from_raw(lab.process_id(mount).unwrap() as i32).unwrap();
     kill_process(server, Signal::STOP).unwrap();
