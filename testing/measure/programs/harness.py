@@ -34,8 +34,12 @@ class Place:
         with contextlib.ExitStack() as undo:
             read = self.read
             if self.catena:
-                subprocess.run([self.catena, "snapshot", "create", self.written, "data"], check=True, stdout=QUIET)
-                undo.callback(subprocess.run, [self.catena, "snapshot", "delete", self.written, "data"], stdout=QUIET)
+                subprocess.run(
+                    [self.catena, "snapshot", "create", self.written, "data"], check=True, stdout=QUIET
+                )
+                undo.callback(
+                    subprocess.run, [self.catena, "snapshot", "delete", self.written, "data"], stdout=QUIET
+                )
                 read = read / ".snapshots" / "data"
             if self.binds:
                 bound = self.local / "bound"
