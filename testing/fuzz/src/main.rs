@@ -53,4 +53,5 @@ fn scratch(name: &str) -> PathBuf {
     DIRECTORY.join(name)
 }
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| CHOSEN(input));
+// The target is chosen before libFuzzer starts, which would report the exit after a listing as a crash.
+libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&CHOSEN); }, |input: &[u8]| CHOSEN(input));
