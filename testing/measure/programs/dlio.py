@@ -15,7 +15,7 @@ LOCAL_USE_PERCENT_MIN = 95
 
 
 class Workload:
-    """One of DLIO's workloads for four accelerators. `step_seconds` is the computation of one step at full load."""
+    """One of DLIO's workloads for four accelerators. `step_seconds` is a step's computation at full load."""
 
     def __init__(self, local, name, step_seconds, settings):
         self.local, self.name, self.step_seconds, self.settings = local, name, step_seconds, settings
@@ -55,7 +55,7 @@ class Workload:
 
 
 def heaviest_load(workload):
-    """Above this load the machine's processors are the limit, and a figure says little about a file system."""
+    """Above this load the processors are the limit, and a figure says little about a file system."""
     workload.generate(workload.local)
     for load in LOADS:
         use, _ = workload.train(workload.local, load)

@@ -70,13 +70,13 @@ def main():
         "--dlio-load",
         type=float,
         metavar="FRACTION",
-        help="of DLIO's full rate (default: the heaviest at which the local disk keeps accelerators 95%% busy)",
+        help="of DLIO's full rate (default: the most at which the local disk keeps accelerators 95%% busy)",
     )
     parser.add_argument(
         "--snapshot",
         type=mount,
         metavar="CATENA",
-        help="have memmap-per-batch, image-folder and import-torch read from a snapshot, taken with this binary",
+        help="have memmap-per-batch, image-folder and import-torch read a snapshot, taken with this binary",
     )
     parser.add_argument("--bind", action="store_true", help="have those three read through a bind mount")
     parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
