@@ -166,3 +166,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A review of snapshots: root restored a user's tree, and the user got 495 copies of a private file of root's | `catena snapshot restore` looked up each source by its path, so the user could swap the directory for symbolic links meanwhile. A link on the way to the default destination was followed too | The snapshot's root and the destination are opened once, following no link, and used by descriptor | `a_tree_comes_back_with_its_attributes_and_only_owners_change_snapshots` (the destination only) |
 | `make test-monitoring`: a storage server with three drives exported 207 series, over the limit of 200 | Metrics for caches, queues and faulty drives had been added, and none removed | Three per-drive metrics that repeated others are gone | `make test-monitoring` |
 | `make test-monitoring`: an alert named `catena_cluster_unreachable_from`, which Prometheus did not know | The manager left out a metric's name and help while it had no samples | They are always given | `make test-monitoring` |
+| The independent check: a `read` in a deleted snapshot was short, with no error | It went through the page cache, which returns the pages that it has if a later one fails | [Only files of one page use the page cache](snapshot-caching.md#direct-io-or-the-page-cache) | `a_read_of_a_deleted_snapshot_is_whole_or_an_error_and_never_short` |

@@ -2,7 +2,8 @@
 
 **Summary.** On a live directory the kernel can cache almost nothing, and most opens in a large data set cost meta a call. A snapshot
 never changes, so the kernel now keeps its names, attributes, listings and pages, and a client fetches its directories in pages that meta
-encodes once. Through a bind mount, a second `import torch` takes 1.3 times as long as on a local disk, against 3.0 to 4.6 times from a live directory.
+encodes once. Through a bind mount, a second `import torch` took 1.3 times as long as on a local disk, against 3.0 to 4.6 times from a live directory.
+That version also served `read` from the page cache, which could give short reads, so this is now done only for files of one page.
 With 1,000 clients, an open costs meta 3.7 µs instead of 49. ImageFolder, a new memmap for each batch, and every program that uses
 the snapshot's full path miss the goal of 1.5 times the local disk.
 
@@ -32,13 +33,19 @@ and copies it once more. Four threads read a 512 MiB file once, in random pieces
 | Snapshot, direct I/O | 2,308, 2,963, 2,701, 2,118, 1,663, 2,181, 1,686 |
 | Snapshot, page cache | 1,035, 1,066, 960, 876, 609, 1,093, 1,049 |
 
-The live directory was read first in each run, which probably explains its lower figures. Neither choice suits every program, and `OPEN` does not say what will follow. So:
+The live directory was read first in each run, which probably explains its lower figures. Neither choice suits every program, and `OPEN` does not say what will follow. Our first design (`135e221`) was:
 
 - Files of up to 256 KiB use the page cache. That limit was not tuned.
 - A larger file uses direct I/O until the kernel asks for its pages, which a mapping does. Later opens then use the page cache.
 - If the pages are read in runs of 512 KiB or more on average, later opens return to direct I/O. The first version lacked this rule, so one mapping would have halved a file's throughput for good.
 
+**That design gave a wrong answer, and was removed.** An independent check read 401,408 of 1,525,248 bytes from a deleted snapshot, with no error, once in 386 such reads.
+If the first pages of a read are cached and a later one fails, the kernel returns what it has copied. A lost chunk would do the same in a snapshot that still exists.
+Catena promises that missing data is never a short read, so only files of one page now use the page cache. The price is that each `mmap` of a larger file drops its pages, as on a live directory.
+
 ## Real programs
+
+These figures are from the first design.
 
     testing/measure/real-programs MOUNT MOUNT --only import-torch image-folder memmap-per-batch --snapshot target/release/catena [--bind]
 

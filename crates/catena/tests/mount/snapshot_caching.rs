@@ -70,3 +70,23 @@ fn a_snapshot_is_served_by_the_kernel_and_its_name_can_be_used_again() {
         outcome.inspect(|&length| assert!(length == MIB && bytes.iter().all(|&byte| byte == 1))).is_err()
     });
 }
+
+#[test]
+fn a_read_of_a_deleted_snapshot_is_whole_or_an_error_and_never_short() {
+    const SIZE: usize = 100 << 10;
+    let (lab, here, there) = lab();
+    fs::create_dir(&there).unwrap();
+    fs::write(there.join("file"), [1; SIZE]).unwrap();
+    let directory = File::open(&there).unwrap();
+    snapshots::create(&directory, b"s").unwrap();
+    let (file, mut bytes) = (File::open(here.join(".snapshots/s/file")).unwrap(), vec![0; SIZE]);
+    assert_eq!(file.read_at(&mut bytes, 0).unwrap(), SIZE);
+    fs::remove_file(there.join("file")).unwrap();
+    snapshots::delete(&directory, b"s").unwrap();
+    // The crash empties the mount's cache, and the kernel is left with the file's first pages at most.
+    lab.crash(Kind::Mount.node(0)).unwrap();
+    eventually(|| {
+        rustix::fs::fadvise(&file, 64 << 10, None, rustix::fs::Advice::DontNeed).unwrap();
+        file.read_at(&mut bytes, 0).inspect(|&length| assert_eq!(length, SIZE)).is_err()
+    });
+}

@@ -52,7 +52,7 @@ impl Adapter {
         let mut open = opened(handle);
         if self.client.is_immutable(inode) {
             open.open_flags =
-                self.view_open_flags(inode, request).inspect_err(|_| drop(self.client.release(handle)))?;
+                self.view_open_flags(inode).inspect_err(|_| drop(self.client.release(handle)))?;
         } else if self.client.has_current_pages(inode) {
             open.open_flags |= abi::FOPEN_KEEP_CACHE;
         }
@@ -87,7 +87,7 @@ impl Adapter {
         }
         let (inode, bytes) =
             (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
-        if self.is_small_view(inode)? {
+        if self.is_one_page_view(inode)? {
             return read(ReadKind::PageCache);
         }
         self.client.note_pages(inode);

@@ -8,15 +8,14 @@
 
 use catena_client::{Attributes, Handle, InodeId};
 use rustix::io::Result;
+use rustix::param::page_size;
 
 use super::attributes::attr;
 use super::{Adapter, ToErrno, encode};
-use crate::fuse::abi::{self, AttrOut, EntryOut, OpenIn, OpenOut};
+use crate::fuse::abi::{self, AttrOut, EntryOut, OpenOut};
 
 /// A year. Any long time would do.
 const CACHE_SECONDS: u64 = 365 * 24 * 3600;
-/// The page cache fetches a file in pieces of 128 KiB, so larger reads are faster with direct I/O.
-const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
 
 pub fn attr_reply(attributes: Attributes) -> Vec<u8> {
     encode(AttrOut { attr_seconds: CACHE_SECONDS, attr: attr(attributes), ..AttrOut::default() })
@@ -45,17 +44,14 @@ impl Adapter {
 
     /// The flags with which to open a view of a file.
     ///
-    /// The kernel drops a file's pages at each `mmap` of a descriptor that uses direct I/O, and `OPEN` does not say
-    /// whether an `mmap` will follow. So a large file uses direct I/O unless the kernel has asked for pages of it here
-    /// and there. Large reads through the page cache make long runs, which switch later opens back to direct I/O.
-    pub(super) fn view_open_flags(&self, inode: InodeId, request: OpenIn) -> Result<u32> {
-        let uses_pages = request.flags & libc::O_DIRECT == 0
-            && (self.is_small_view(inode)? || self.windows.has_short_runs(inode.0));
+    /// Only a file of one page is read through the page cache. If the kernel has the first pages of a read and cannot get
+    /// the rest, it returns a short count and no error, which the caller would take for the end of the file.
+    pub(super) fn view_open_flags(&self, inode: InodeId) -> Result<u32> {
+        let uses_pages = self.is_one_page_view(inode)?;
         Ok(abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH | if uses_pages { 0 } else { abi::FOPEN_DIRECT_IO })
     }
 
-    pub(super) fn is_small_view(&self, inode: InodeId) -> Result<bool> {
-        Ok(self.client.is_immutable(inode)
-            && self.client.getattr(inode).errno()?.size <= MAX_SMALL_FILE_BYTES)
+    pub(super) fn is_one_page_view(&self, inode: InodeId) -> Result<bool> {
+        Ok(self.client.is_immutable(inode) && self.client.getattr(inode).errno()?.size <= page_size() as u64)
     }
 }

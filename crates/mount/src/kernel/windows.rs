@@ -21,8 +21,6 @@ const DEFAULT_WINDOW_BYTES: u64 = 128 << 10;
 const WIDE_WINDOW_BYTES: u64 = 256 << 10;
 /// A run wastes up to two windows at its ends, so only runs of this length get the wide one.
 const LONG_RUN_BYTES: u64 = 8 * WIDE_WINDOW_BYTES;
-/// Below the 1 MiB at which the reads of a training job start.
-const MAX_SHORT_RUN_BYTES: u64 = 512 << 10;
 /// Bounds the weight of one scan of a whole file.
 const MAX_MEAN_RUN_BYTES: u64 = 4 * LONG_RUN_BYTES;
 /// Beyond this many files, everything is learned again.
@@ -123,14 +121,6 @@ impl ReadAheadWindows {
             faults.clear();
         }
         faults.entry(node).or_default().note(read);
-    }
-
-    /// Whether the kernel has read pages of the file, and mostly in short runs.
-    pub fn has_short_runs(&self, node: u64) -> bool {
-        self.faults
-            .lock()
-            .get(&node)
-            .is_some_and(|faults| faults.further_bytes < faults.runs * MAX_SHORT_RUN_BYTES)
     }
 
     pub fn forget(&self, node: u64) {
