@@ -167,3 +167,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | `make test-monitoring`: a storage server with three drives exported 207 series, over the limit of 200 | Metrics for caches, queues and faulty drives had been added, and none removed | Three per-drive metrics that repeated others are gone | `make test-monitoring` |
 | `make test-monitoring`: an alert named `catena_cluster_unreachable_from`, which Prometheus did not know | The manager left out a metric's name and help while it had no samples | They are always given | `make test-monitoring` |
 | The independent check: a `read` in a deleted snapshot was short, with no error | It went through the page cache, which returns the pages that it has if a later one fails | [Only files of one page use the page cache](snapshot-caching.md#direct-io-or-the-page-cache) | `a_read_of_a_deleted_snapshot_is_whole_or_an_error_and_never_short` |
+| The fuzzer's `fuse` target: a read request longer than the mount's memory budget aborted the serving process | The mount trusted the kernel to keep to `max_read`, as real kernels do | Such a request gets `EINVAL` | `a_read_longer_than_the_kernel_may_send_is_refused` |

@@ -24,6 +24,7 @@ use rustix::io::{Errno, Result};
 pub use self::request_buffer::RequestBuffer;
 use self::request_buffer::RequestBuffers;
 use crate::calls::Call;
+use crate::fuse::MAX_DATA_BYTES;
 
 /// Room for 64 KiB of data, and for any request that is not a write.
 const SMALL_BYTES: usize = 68 << 10;
@@ -122,6 +123,10 @@ impl Memory {
         if length <= SMALL_BYTES {
             return fill(None);
         }
+        // The kernel was told this limit, and a longer read might never fit the budget.
+        if length > MAX_DATA_BYTES {
+            return Err(Errno::INVAL);
+        }
         let allocated = length.next_power_of_two();
         let credit = self.reads.take_with(allocated, |is_first| {
             if is_first && self.reads.idle_time() > STALLED_AFTER {
@@ -174,7 +179,6 @@ mod tests {
 
     use super::*;
     use crate::calls::Calls;
-    use crate::fuse::MAX_DATA_BYTES;
     use crate::fuse::abi::InHeader;
 
     const BUDGET_BYTES: usize = 128 << 20;
@@ -201,6 +205,13 @@ mod tests {
             };
             assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
         }
+    }
+
+    #[test]
+    fn a_read_longer_than_the_kernel_may_send_is_refused() {
+        let (memory, calls) = (Memory::new(BUDGET_BYTES, 0), Calls::default());
+        let outcome = memory.read(u32::MAX as usize, &mut begin(&calls, 0), || Ok(Vec::new()));
+        assert_eq!(outcome.err(), Some(Errno::INVAL));
     }
 
     #[test]
