@@ -157,7 +157,7 @@ impl Files {
     /// application's. The kernel's size can only be raised, so if the file is shorter the size is set to `refused + 1`
     /// until the next `stat`.
     pub fn prepare_to_retry_truncate(&self, node: u64, refused: u64, true_size: u64) {
-        let (size, device) = (true_size.max(refused + 1), self.device.clone());
+        let (size, device) = (true_size.max(refused.saturating_add(1)), self.device.clone());
         let has_pages = self.get(node).is_some_and(|file| file.has_pages);
         self.change(node, |file| file.record_reported_size(size, Instant::now()));
         // Both can wait for the write-back of a page, which the kernel holds up during a truncate.
