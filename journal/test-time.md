@@ -69,3 +69,9 @@ A broken documentation link, a dead function and two clippy lints, each planted 
 
 The chain tests and chaos now run one after the other. Side by side they would share the same two cores, and `make test` would end sooner, but each would check about half as many calls.
 We did not make that trade. The other way is a second command for new long tests, as `make test-confined` is.
+
+## After upgrades and snapshots
+
+The one cold run on two cores since then (`09a4ac8`, Linux 6.18) **did not finish**, and was stopped after 24 minutes. `a_crash_while_a_page_is_being_both_read_and_dropped_does_not_hang`
+hung, and a snapshot test failed that has since been mended. On Linux 7.3 both pass, 18 times out of 18 on two cores. We have not found the cause of the hang. The test blocks a page fault in the process that
+all mount tests share, so it may deadlock with another test's `mmap`; or recovery may really hang on that kernel. On 32 cores, `make test` takes about five minutes.
