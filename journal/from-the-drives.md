@@ -57,14 +57,14 @@ each 4 KiB page. [A later profile](loader-bottlenecks.md) found that wake-ups li
 ### After upgrades and snapshots
 
 The same idle machine, with `testing/measure/from-drives --server A --server B --server C --repeats 3 train`. The supervisor, the new wire encoding and snapshots
-made no measurable difference. A time limit on the whole series ended the last run of `6923aa8`.
+made no difference that these runs can tell from noise. A time limit on the whole series ended the last run of `6923aa8`, so its third figure is from a separate run six minutes later.
 
 | | `c411024` | `8f4d0d8` | `6923aa8` |
 |---|---|---|---|
-| GiB/s | 6.1, 6.3, 6.6 | 10.9, 11.3, 12.0 | 11.5, 11.3 |
-| p99.9, ms | 131, 152, 132 | 118, 121, 91 | 102, 113 |
-| Longest read, ms | 178, 204, 201 | 277, 262, 169 | 222, 197 |
-| Checkpoint meanwhile, GiB/s | 3.6, 4.7, 4.3 | 4.8, 5.3, 5.0 | 5.6, 4.7 |
+| GiB/s | 6.1, 6.3, 6.6 | 10.9, 11.3, 12.0 | 11.5, 11.3, 10.6 |
+| p99.9, ms | 131, 152, 132 | 118, 121, 91 | 102, 113, 121 |
+| Longest read, ms | 178, 204, 201 | 277, 262, 169 | 222, 197, 250 |
+| Checkpoint meanwhile, GiB/s | 3.6, 4.7, 4.3 | 4.8, 5.3, 5.0 | 5.6, 4.7, 4.5 |
 
 ## Checkpoints and large appends
 
