@@ -17,6 +17,8 @@ use crate::cluster::*;
 use crate::model::list;
 
 const ARCHIVE: &str = "cluster.tar.gz";
+/// An earlier release wrote this one, at the first format level.
+const OLDEST_ARCHIVE: &str = "cluster-level-1.tar.gz";
 /// The file that holds the cluster's ID.
 const ID: &str = "cluster-id";
 /// The same files are written into each. The servers restart in between, so that the first are in the drive's index
@@ -99,10 +101,10 @@ fn check(cluster: &Cluster) {
     assert_same(&load(&client, "new"), &pattern(1, 100_000));
 }
 
-fn tar(directory: &Path, operation: &str, names: &[&str]) {
+fn tar(archive: &str, directory: &Path, operation: &str, names: &[&str]) {
     let mut tar = Command::new("tar");
     tar.args([operation, "--gzip", "--sparse", "--no-same-owner", "--numeric-owner", "--file"])
-        .arg(recorded(ARCHIVE));
+        .arg(recorded(archive));
     assert!(tar.args(names).current_dir(directory).status().unwrap().success());
 }
 
@@ -118,11 +120,11 @@ pub fn record() {
     cluster.down().unwrap();
     let id = Authority::open(&cluster.directory().credentials()).unwrap().cluster();
     fs::write(root.join(ID), id.0.to_string()).unwrap();
-    tar(root, "--create", &[ID, "backup", "data"]);
+    tar(ARCHIVE, root, "--create", &[ID, "backup", "data"]);
 }
 
-fn unpack(root: &Path) -> anyhow::Result<()> {
-    tar(root, "--extract", &[]);
+fn unpack(archive: &str, root: &Path) -> anyhow::Result<()> {
+    tar(archive, root, "--extract", &[]);
     let (id, credentials) = (fs::read_to_string(root.join(ID))?.parse()?, root.join("credentials"));
     let authority = Authority::create(&credentials, Some(ClusterId(id)))?;
     Ok(Role::ALL
@@ -145,6 +147,16 @@ fn restore(cluster: &Cluster, kind: Kind, arguments: &[&str]) {
 
 #[test]
 fn the_last_releases_drive_stores_and_backup_are_read_correctly() {
+    start_and_restore(ARCHIVE);
+}
+
+#[test]
+fn so_are_those_of_the_first_format_level() {
+    start_and_restore(OLDEST_ARCHIVE);
+}
+
+fn start_and_restore(archive: &str) {
+    let unpack = |root: &Path| unpack(archive, root);
     let cluster = Cluster(ScratchLab::up_from(env!("CARGO_BIN_EXE_catena"), &options(), unpack).unwrap());
     check(&cluster);
     cluster.printed("fsck", &[]);
