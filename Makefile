@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-confined test-containers test-python test-pytorch test-monitoring conformance fuzz demo lint record-release
+.PHONY: build harnesses package test test-confined test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
 
 build:
 	@scripts/provide compiler
@@ -45,6 +45,10 @@ record-release:
 test-python: harnesses
 	@scripts/provide linters fuse
 	@scripts/test-python
+
+# A test for each bug that has been found on a whole cluster, fixed or not. Needs root.
+test-regressions: build
+	@scripts/test-regressions
 
 # PyTorch's wheels take 6 GB under target/.
 test-pytorch: build

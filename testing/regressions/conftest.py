@@ -1,0 +1,44 @@
+"""Runs each test that takes the `lab` fixture in a sandbox of its own. See README.md."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Lab, sandbox
+
+DEFAULT_TIME_LIMIT_SECONDS = 240
+LOG_LINES = 15
+
+
+@pytest.fixture
+def scratch():
+    """A sandbox's directory. Its mounts exist only in the sandbox, so deleting it cannot block on one."""
+    directory = Path(tempfile.mkdtemp(prefix="catena-"))
+    directory.chmod(0o755)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def lab(scratch):
+    """A lab that is not up yet."""
+    return Lab(scratch)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    lab = pyfuncitem.funcargs.get("lab")
+    if lab is None:
+        return None
+    arguments = {name: pyfuncitem.funcargs[name] for name in pyfuncitem._fixtureinfo.argnames}
+    limit = pyfuncitem.get_closest_marker("time_limit")
+    seconds = limit.args[0] if limit else DEFAULT_TIME_LIMIT_SECONDS
+    try:
+        sandbox.run(lambda: pyfuncitem.obj(**arguments), lab.scratch, seconds)
+    except Exception:
+        for log in sorted(lab.directory.glob("log/*")):
+            lines = log.read_text(errors="replace").splitlines()[-LOG_LINES:]
+            pyfuncitem.add_report_section("call", log.name, "\n".join(lines))
+        raise
+    return True

@@ -1,0 +1,31 @@
+"""Everything that a regression test needs. See ../README.md."""
+
+from .calls import HUNG, Killed, attempt, eventually, in_process, in_thread, wait_until
+from .files import CHUNK, KIB, MIB, PAGE, AsyncIo, Mapping, checked, libc, read_file, write_file
+from .lab import Lab
+from .verdicts import BrokenPromise, expect, known_issue, summary
+
+__all__ = [
+    "CHUNK",
+    "HUNG",
+    "KIB",
+    "MIB",
+    "PAGE",
+    "AsyncIo",
+    "BrokenPromise",
+    "Killed",
+    "Lab",
+    "Mapping",
+    "attempt",
+    "checked",
+    "eventually",
+    "expect",
+    "in_process",
+    "in_thread",
+    "known_issue",
+    "libc",
+    "read_file",
+    "summary",
+    "wait_until",
+    "write_file",
+]

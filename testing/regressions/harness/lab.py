@@ -1,0 +1,196 @@
+"""A real cluster, driven through `catena lab` and the operator's commands."""
+
+import importlib
+import json
+import os
+import shlex
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+from .calls import wait_until
+from .commands import Command
+
+COMMAND_SECONDS = 120
+
+
+class Lab:
+    """Nodes have the names that `catena lab` gives them, such as "storage-0" and "mount-1"."""
+
+    def __init__(self, scratch):
+        self.scratch = scratch
+        self.directory = scratch / "lab"
+        self.binary = scratch / "catena"
+
+    def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64, hidden_callers=False):
+        """Starts a new cluster. With `hidden_callers`, the mounts see every caller as thread 0."""
+        sizes = [
+            f"--servers={servers}",
+            f"--drives={drives}",
+            f"--mounts={mounts}",
+            f"--cache-mib={cache_mib}",
+        ]
+        self.do("up", *sizes, "--confine-mounts", "pid-namespace" if hidden_callers else "none", *options)
+        os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
+
+    # Programs
+
+    def spawn(self, *words, **options):
+        """Starts any program, with an optional `user`, `directory`, or additions to the `environment`."""
+        return Command(words, **options)
+
+    def run(self, *words, check=True, seconds=COMMAND_SECONDS, **options):
+        """Runs any program, and returns its `status`, `stdout` and `stderr`."""
+        command, line = self.spawn(*words, **options), shlex.join(map(str, words))
+        assert command.has_ended(seconds), f"{line} did not end in {seconds} s: {command.output()}"
+        finished = command.result()
+        assert finished.status == 0 or not check, f"{line} failed: {command.output()}"
+        return finished
+
+    def catena(self, *words, **options):
+        return self.run(self.binary, *words, **options)
+
+    def admin(self, command, *words, **options):
+        """An operator's command on this cluster, as in `admin("restore volume", "--from", backup)`."""
+        return self.catena(*command.split(), self.directory, *words, **options)
+
+    def do(self, verb, *words, **options):
+        """`catena lab VERB`, as in `do("cut", "mount-0", "--from", "meta-0")`."""
+        return self.admin(f"lab {verb}", *words, **options)
+
+    def package(self):
+        """The Python package, whose clients find this cluster."""
+        return importlib.import_module("catena")
+
+    def spawn_python(self, program, *arguments, **options):
+        """Starts a new interpreter, for a test of how a program that uses the package starts or exits."""
+        return self.spawn(sys.executable, "-u", "-c", program, *arguments, **options)
+
+    # Places
+
+    def path(self, mount, name=""):
+        return self.directory / "mnt" / str(mount) / name
+
+    def paths(self, name):
+        """The same name on each mount."""
+        return [self.path(mount, name) for mount in range(self.plan()["mounts"])]
+
+    def data(self, node):
+        return self.directory / "data" / node
+
+    def drive(self, server, number=0):
+        return self.data(server) / f"drive-{number}"
+
+    def credentials(self, role):
+        return self.directory / "credentials" / f"{role}.pem"
+
+    # What the cluster is doing
+
+    def plan(self):
+        return json.loads((self.directory / "lab.json").read_text())
+
+    def servers(self):
+        return [f"storage-{number}" for number in range(self.plan()["servers"])]
+
+    def pid(self, node):
+        """For a mount, this is its serving process."""
+        return int(wait_until((self.directory / "pid" / node).read_text, f"{node} has a process").split()[0])
+
+    def supervisor(self, mount):
+        return int(process_fields(self.pid(mount))[1])
+
+    def is_running(self, node):
+        try:
+            return process_fields(self.pid(node))[0] != "Z"
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def command_line(self, node):
+        return Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")[:-1]
+
+    def flag(self, node, name):
+        """The value of a flag of a running node, as in `flag("meta-0", "--store")`."""
+        words = [part for word in self.command_line(node) for part in word.split("=", 1)]
+        return words[words.index(name) + 1]
+
+    def log(self, node):
+        return (self.directory / "log" / f"{node}.log").read_text(errors="replace")
+
+    def status(self):
+        """`catena status --json`, or an empty dictionary if no manager answers."""
+        return json.loads(self.admin("status", "--json", check=False).stdout or "{}")
+
+    def chain(self, name, offset=0):
+        """What `catena locate` says of the chain that holds this byte of a file."""
+        found = self.admin("locate", f"/{name}", "--offset", offset, "--json")
+        return json.loads(found.stdout)["chains"][0]
+
+    def members(self, name, offset=0):
+        """That chain's servers, from the head to the tail."""
+        return [member["server"] for member in self.chain(name, offset)["members"]]
+
+    def becomes_healthy(self, seconds=60):
+        """Whether every chain has all its copies in time."""
+        waited = self.do("wait", "--seconds", seconds, check=False, seconds=seconds + COMMAND_SECONDS)
+        return waited.status == 0
+
+    # Faults
+
+    def each(self, verb, *nodes):
+        """`start`, `pause`, `resume`, `wipe`, `cut` or `heal`, for one node after another."""
+        for node in nodes:
+            self.do(verb, node)
+
+    def signal(self, number, *nodes):
+        """Signals the nodes at almost one moment. For a mount, it reaches only the serving process."""
+        for pid in [self.pid(node) for node in nodes]:
+            os.kill(pid, number)
+
+    def kill(self, *nodes):
+        """Kills the nodes so that none of them sees another die."""
+        self.signal(signal.SIGSTOP, *nodes)
+        self.each("kill", *nodes)
+
+    def power_cut(self, *servers):
+        """Kills storage servers and empties their /run, as a reboot does."""
+        self.kill(*servers)
+        for server in servers:
+            shutil.rmtree(self.directory / "run" / f"{server}.memory")
+
+    def crash(self, mount):
+        """Kills a mount's serving process, and waits until its successor has started."""
+        old = self.pid(mount)
+        self.do("crash", mount)
+        wait_until(lambda: self.pid(mount) != old, f"{mount} has a new serving process")
+
+    def copy_disks(self, *nodes):
+        """Copies the running nodes' disks as they are at one moment, for `roll_back`."""
+        self.signal(signal.SIGSTOP, *nodes)
+        self.each("pause", *nodes)
+        copies = [self.spawn("cp", "-a", "--sparse=always", self.data(node), self.scratch) for node in nodes]
+        assert all(copy.result().status == 0 for copy in copies)
+        self.signal(signal.SIGCONT, *nodes)
+
+    def roll_back(self, *nodes):
+        """The stopped nodes' disks lose all that was written since `copy_disks`."""
+        for node in nodes:
+            shutil.rmtree(self.data(node))
+            (self.scratch / node).rename(self.data(node))
+
+    def find_on_drive(self, server, data):
+        """The offset of these bytes in the data file of the server's first drive, or -1."""
+        return (self.drive(server) / "data-0").read_bytes().find(data)
+
+    def flip_bit(self, server, data):
+        """Corrupts the first of these bytes on the server's first drive."""
+        offset = self.find_on_drive(server, data)
+        assert offset >= 0, f"{server} does not hold the bytes"
+        with open(self.drive(server) / "data-0", "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset)
+            os.fsync(file.fileno())
+
+
+def process_fields(pid):
+    """The fields of /proc/PID/stat that follow the name: the state, the parent, and so on."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

@@ -1,0 +1,29 @@
+"""Tells a broken promise, which a known issue excuses, from a failed set-up, which nothing excuses."""
+
+import pytest
+
+
+class BrokenPromise(Exception):
+    """The check that a test exists for has failed."""
+
+
+def expect(holds, otherwise):
+    """Checks the promise that the test is about. Check its set-up with `assert`."""
+    __tracebackhide__ = True
+    if not holds:
+        raise BrokenPromise(otherwise)
+
+
+def known_issue(slug, *, sometimes=False):
+    """Marks a test whose `expect` fails because of the bug in journal/bugs/SLUG.md.
+
+    A pass fails the run, unless the bug shows only `sometimes`. So does any failure other than `expect`'s.
+    """
+    return pytest.mark.xfail(reason=slug, raises=BrokenPromise, strict=not sometimes)
+
+
+def summary(value):
+    """A value, shortened for a message."""
+    if isinstance(value, bytes) and len(value) > 48:
+        return f"{len(value)} bytes, {value[:16]!r} ... {value[-16:]!r}"
+    return repr(value)

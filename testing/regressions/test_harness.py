@@ -1,0 +1,64 @@
+"""An example of a test, and checks that the harness can be trusted."""
+
+import os
+import signal
+
+import pytest
+from harness import (
+    HUNG,
+    BrokenPromise,
+    Killed,
+    Lab,
+    attempt,
+    expect,
+    in_process,
+    read_file,
+    sandbox,
+    summary,
+    write_file,
+)
+
+
+def test_a_synced_file_outlives_its_host_and_a_server(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"checkpoint")
+    lab.kill("mount-0", lab.members("file")[0])
+    found = attempt(read_file, there)
+    expect(found == b"checkpoint", f"another host reads {summary(found)}")
+
+
+@pytest.mark.parametrize("hidden_callers", [False, True])
+def test_calls_report_errors_hangs_and_signals(lab, hidden_callers):
+    lab.up(mounts=1, hidden_callers=hidden_callers)
+    write_file(lab.path(0, "secret"), b"root's")
+    lab.path(0, "secret").chmod(0o600)
+    assert isinstance(in_process(read_file, lab.path(0, "secret"), user=1000).outcome(), PermissionError)
+    assert lab.catena("--version", user=1000).stdout.startswith("catena")
+    lab.crash("mount-0")
+    lab.do("pause", "mount-0")
+    call = in_process(os.mkdir, lab.path(0, "directory"))
+    assert call.outcome(1) is HUNG
+    call.kill()
+    lab.do("resume", "mount-0")
+    assert call.outcome() == Killed(signal.SIGKILL)
+
+
+def test_a_test_that_hangs_on_a_mount_is_ended_and_fails(scratch):
+    lab = Lab(scratch)
+
+    def hang():
+        lab.up(mounts=1)
+        descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"data")
+        lab.do("pause", "mount-0")
+        os.close(descriptor)
+
+    with pytest.raises(AssertionError, match="did not end in 10 s"):
+        sandbox.run(hang, scratch, 10)
+    assert not any(lab.is_running(node.name) for node in lab.directory.glob("pid/*"))
+
+
+def test_a_broken_promise_reaches_pytest(scratch):
+    with pytest.raises(BrokenPromise, match="stale"):
+        sandbox.run(lambda: in_process(expect, False, "stale").result(), scratch, 60)

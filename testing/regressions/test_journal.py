@@ -1,0 +1,50 @@
+"""The tests that are expected to fail, and the open bugs in journal/bugs, must match one another."""
+
+import os
+import re
+from pathlib import Path
+
+from harness.sandbox import REPOSITORY
+
+MARKS = {
+    ".py": re.compile(r'known_issue\(\s*"([^"]+)"'),
+    ".rs": re.compile(r"// Known issue: ([\w-]+)"),
+}
+STATUS = re.compile(r"^\*\*Status:\*\* (fixed|partly fixed|open)\. ", re.MULTILINE)
+
+
+def marked_slugs():
+    slugs = set()
+    for top in ("crates", "python", "testing"):
+        for directory, children, names in os.walk(REPOSITORY / top):
+            children[:] = [child for child in children if child != "target"]
+            for source in (Path(directory, name) for name in names):
+                if source.suffix in MARKS:
+                    slugs.update(MARKS[source.suffix].findall(source.read_text()))
+    return slugs - {"SLUG"}
+
+
+def entries():
+    """The text of each bug's file, by its slug."""
+    files = (REPOSITORY / "journal/bugs").glob("*.md")
+    return {file.stem: file.read_text() for file in files if file.name != "README.md"}
+
+
+def open_entries():
+    statuses = {slug: STATUS.search(text) for slug, text in entries().items()}
+    return {slug: status.string for slug, status in statuses.items() if status and status[1] != "fixed"}
+
+
+def test_every_entry_has_a_status():
+    assert [slug for slug, text in entries().items() if not STATUS.search(text)] == []
+
+
+def test_every_mark_names_an_open_bug():
+    assert sorted(marked_slugs() - open_entries().keys()) == []
+
+
+def test_every_open_bug_has_a_mark_or_says_why_no_test_can_show_it():
+    testable = {
+        slug for slug, text in open_entries().items() if not re.search(r"\*\*Test\.\*\* None\b.{20}", text)
+    }
+    assert sorted(testable - marked_slugs()) == []
