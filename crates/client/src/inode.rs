@@ -116,12 +116,16 @@ pub(crate) struct State {
     pub recalled_at: Moment,
     /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
     pub is_giving_up_mode: bool,
+    /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
+    pub readers_awaited_until: Moment,
     pub shared: SharedUse,
     /// Appends that have returned and may not be durable. They outlast any lease mode.
     pub pending_appends: PendingAppends,
 
     /// Calls in progress.
     pub readers: u32,
+    /// The readers that are waiting for a layout from meta.
+    pub locating_readers: u32,
     pub shared_writers: u32,
     pub acquirers: u32,
     pub opening: u32,
@@ -197,9 +201,11 @@ impl State {
             ended_epoch: Epoch(0),
             recalled_at: Moment::ZERO,
             is_giving_up_mode: false,
+            readers_awaited_until: Moment::ZERO,
             shared: SharedUse::default(),
             pending_appends: PendingAppends::default(),
             readers: 0,
+            locating_readers: 0,
             shared_writers: 0,
             acquirers: 0,
             opening: 0,

@@ -17,7 +17,7 @@ use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::finish_merging;
 use crate::{Error, Result};
 
-/// How long a recall waits for a read in progress, or for a grant that it overtook. The read or the request could
+/// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
 
@@ -111,6 +111,10 @@ impl Core {
     ) -> Result<()> {
         inode.wait_while(state, |state| state.shared_writers > 0)?;
         inode.changed.wait_while_until(state, |state| state.readers > 0, Instant::now() + GRACE);
+        // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
+        inode.wait_while(state, |state| {
+            state.readers > state.locating_readers && Moment::now() < state.readers_awaited_until
+        })?;
         if state.owner.is_some() {
             return self.give_up_ownership(inode, state, then);
         }

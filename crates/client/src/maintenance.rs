@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::meta::{self, AfterCommit, Release, VolumeId};
+use catena_wire::meta::{self, AfterCommit, LeaseMode, Release, VolumeId};
 
 use crate::client::{Core, RECALL_THREADS, TASK_THREADS};
 use crate::inode::{Inode, State};
@@ -105,7 +105,9 @@ fn due_task(state: &State, now: Moment) -> Option<Task> {
             owner.unsynced_since.filter(|&since| now - since > MAX_UNSYNCED_AGE).map(|_| Task::Sync)
         }
         None if state.is_shared() => {
-            let is_idle = state.shared_writers == 0 && now - state.shared.last_used > meta::SHARED_IDLE;
+            let is_in_use =
+                state.shared_writers > 0 || (state.mode == LeaseMode::SharedRead && state.readers > 0);
+            let is_idle = !is_in_use && now - state.shared.last_used > meta::SHARED_IDLE;
             let since = state.shared.ranges.as_ref().and_then(|ranges| ranges.held_since);
             let sync = since.filter(|&since| now - since > MAX_UNSYNCED_AGE).map(|_| Task::Sync);
             (is_idle || state.shared.in_doubt).then_some(Task::LeaveSharing).or(sync)

@@ -16,6 +16,7 @@ mod locks;
 mod mistakes;
 mod model;
 mod monitoring;
+mod progress;
 mod quotas;
 mod repair;
 mod restarts;

@@ -42,7 +42,7 @@ impl Core {
         let stored = Guard::unlocked(state, || self.io.fetch_stored(&whole, into))?;
         // A chunk ends where some write ended, but that write may not have been published yet.
         let reached = size.max(offset + stored as u64);
-        let latest = self.size_for_read(inode, state, &wanted)?;
+        let latest = self.size_after_fetch(inode, state, &wanted, size)?;
         if !latest.is_some_and(|latest| (reached..=chunk_end).contains(&latest)) {
             return Ok(None);
         }

@@ -3,6 +3,9 @@
 //! A read locks the inode twice, briefly: first to learn where the chunks are, and again after the bytes have arrived,
 //! to check that its lease held throughout. If the lease did not hold, the read starts again. This applies to errors
 //! too, because a chunk may legitimately be deleted once the lease has ended.
+//!
+//! A read that starts again must get further, however slow it is and however often the lease is wanted. So the lease
+//! then waits for the read before it ends. It does not wait without limit, because the read's chain may be down.
 
 mod growing;
 pub(crate) mod invalidator;
@@ -10,6 +13,7 @@ pub(crate) mod pages;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::{Buffer, Moment};
@@ -22,6 +26,10 @@ use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
 use crate::{Client, Error, Handle, Result};
+
+/// The longest that a lease waits for a read's second attempt. It doubles with each further attempt. The first attempt
+/// may have been slow only because of an outage.
+const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
 
 /// Each piece of a range, and its chunk unless it is a hole.
 type Map = Vec<(Piece, Option<StoredChunk>)>;
@@ -86,14 +94,21 @@ impl Core {
     ) -> Result<T> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
+        let (mut awaited, mut max_awaited) = (Duration::ZERO, FIRST_MAX_AWAITED);
         loop {
             file.check_reads(&state)?;
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
-            let lease_generation = state.lease_generation;
+            let (lease_generation, began) = (state.lease_generation, Moment::now());
+            state.readers_awaited_until = state.readers_awaited_until.max(began + awaited);
             state.readers += 1;
             let outcome = attempt(&mut state);
             state.readers -= 1;
+            let ended = Moment::now();
+            (awaited, max_awaited) = (max_awaited.min(2 * (ended - began)), max_awaited.saturating_mul(2));
+            if state.mode == LeaseMode::SharedRead {
+                state.shared.last_used = ended;
+            }
             if state.is_giving_up_mode {
                 inode.changed.notify_all();
             }
@@ -143,7 +158,7 @@ impl Core {
             // If the file has grown meanwhile, stopping at the old size could return half of a write.
             let is_cut_short = length > 0 && length < into.len() && !size.is_multiple_of(CHUNK);
             if is_cut_short {
-                known_size = self.size_for_read(&file.inode, state, &wanted)?;
+                known_size = self.size_after_fetch(&file.inode, state, &wanted, size)?;
             }
             if known_size == Some(size) {
                 return Ok(Some(length));
@@ -159,7 +174,7 @@ impl Core {
 
     /// The size to read up to. For a shared file only meta knows the size, and whether a hole has been filled, so this
     /// may ask meta. `None` if the lease ended meanwhile.
-    pub fn size_for_read(
+    fn size_for_read(
         &self,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -168,19 +183,16 @@ impl Core {
         if !state.is_shared() {
             return Ok(Some(state.attributes.size));
         }
-        if state.mode == LeaseMode::SharedRead {
-            state.shared.last_used = Moment::now();
-        }
         if wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
             return Ok(Some(state.attributes.size));
         }
         let lease_generation = state.lease_generation;
-        let info = self.ask_for_info(
-            inode,
-            state,
-            Operation::Locate { inode: inode.id, bytes: wanted.clone() },
-            None,
-        )?;
+        state.locating_readers += 1;
+        inode.changed.notify_all();
+        let locate = Operation::Locate { inode: inode.id, bytes: wanted.clone() };
+        let info = self.ask_for_info(inode, state, locate, None);
+        state.locating_readers -= 1;
+        let info = info?;
         match &info.grant {
             // Another thread's newer reply may have been applied first, but it need not have carried a layout.
             Some((LeaseMode::SharedRead | LeaseMode::SharedWrite(_), layout))
@@ -191,6 +203,25 @@ impl Core {
             }
             _ => Ok(None),
         }
+    }
+
+    /// As [`Self::size_for_read`], for a read that has fetched the bytes up to `size`. Meta gives no layout under a
+    /// lease that it has recalled, so if the lease is ending this asks only for the size.
+    fn size_after_fetch(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        wanted: &Range<u64>,
+        size: u64,
+    ) -> Result<Option<u64>> {
+        if !state.is_shared() || !state.is_giving_up_mode {
+            return self.size_for_read(inode, state, wanted);
+        }
+        let lease_generation = state.lease_generation;
+        let latest = self.acquire(inode, state, Want::Status, None)?.attributes.size;
+        let is_layout_enough =
+            latest == size || !touches_hole(&state.layout, &(wanted.start..wanted.end.min(latest)));
+        Ok((state.lease_generation == lease_generation && is_layout_enough).then_some(latest))
     }
 
     fn read_leased(

@@ -1,0 +1,14 @@
+# A read never returned while its file was often touched or reopened
+
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+
+**How it showed.** A read that took 0.3 s never returned while another host ran `touch` on the file ten times a second, or while a process on its own host appended with `echo >>` as often.
+
+**Cause.** Each of those calls ends the reader's lease. The lease waited 50 ms for reads in progress, and a read whose lease had ended started again, with no limit.
+
+**Fix.** When a read starts again, the lease waits for it for up to twice as long as its last attempt took. The wait is at most 4 s for the second attempt, and that limit doubles with each further one, so a read that is stuck on a dead chain still holds up nobody for long.
+A read that meets the end of a shared file must ask meta for the size after its bytes have arrived. Meta does not answer `Locate` under a recalled lease, so the read then asks as `stat` does.
+
+**Cost.** A call that ends a lease (a first write, a truncate or a change of times) can wait for one slow read on each host that reads the file. A client with limited credentials still has only 5 s to answer a recall before meta stops renewing its session, so a read of over about 14 s can still starve there.
+
+**Test.** `a_slow_read_returns_while_its_lease_keeps_ending` in `crates/catena/tests/files/progress.rs`.
