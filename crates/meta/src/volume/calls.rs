@@ -62,7 +62,13 @@ impl Volume {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
-            Err(AttemptError::Wait(inode)) => self.waiters.park(inode, waiter),
+            Err(AttemptError::Wait(inode)) => {
+                self.waiters.park(inode, waiter);
+                // An expired writer keeps its records only until somebody waits for them.
+                if self.backlogs.is_pending(inode) {
+                    self.backlogs.schedule(inode);
+                }
+            }
         }
     }
 

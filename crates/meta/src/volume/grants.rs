@@ -133,7 +133,10 @@ impl Volume {
                     holders(Right::SharedWrite).filter(|&client| !self.tree.is_expired(client));
                 let (first, second) = (live_writers.next(), live_writers.next());
                 drop(live_writers);
-                let alone = readers.is_none() && first.is_some() && second.is_none();
+                // Another host's append needs no lease, and would keep the writer from becoming the owner.
+                let alone = readers.is_none()
+                    && second.is_none()
+                    && first.is_some_and(|writer| !self.backlogs.has_records_of_others(inode, writer));
                 let writers_left = readers.is_some() && first.is_none() && (writers.is_some() || !written);
                 if alone || writers_left {
                     self.unshare(inode);
