@@ -20,6 +20,8 @@ use crate::{Error, Result};
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
+/// How often a failed write is reported again. Meta answers a release before it is durable, so a failover can lose one.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Core {
     /// Returns once the state allows what is wanted, in a valid session.
@@ -109,7 +111,7 @@ impl Core {
         state: &mut Guard<'_>,
         then: AfterCommit,
     ) -> Result<()> {
-        inode.wait_while(state, |state| state.shared_writers > 0)?;
+        await_shared_writers(inode, state)?;
         inode.changed.wait_while_until(state, |state| state.readers > 0, Instant::now() + GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
         inode.wait_while(state, |state| {
@@ -208,6 +210,23 @@ impl Core {
         state.held = false;
         state.save_all();
         inode.changed.notify_all();
+    }
+}
+
+/// Waits for the calls that keep a shared mode in use. They may be waiting at meta, even through other hosts' calls,
+/// for the reservation or the range lease of a write that has failed. So meta is told of a failure first. It then taints
+/// the file, and refuses those calls.
+fn await_shared_writers(inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+    let mut report_at = Moment::ZERO;
+    loop {
+        let is_report_due = |state: &State| state.shared.in_doubt && Moment::now() >= report_at;
+        inode.wait_while(state, |state| state.shared_writers > 0 && !is_report_due(state))?;
+        if state.shared_writers == 0 {
+            return Ok(());
+        }
+        let report = Release { abandon: true, ..state.release(inode.id) };
+        Guard::unlocked(state, || inode.session.release(&[report]));
+        report_at = Moment::now() + REPORT_INTERVAL;
     }
 }
 

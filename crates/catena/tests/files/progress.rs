@@ -3,8 +3,8 @@
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
-use catena_client::{AttributeChanges, Client, Config, NewTime};
-use catena_lab::Kind;
+use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime, ROOT};
+use catena_lab::{Kind, Options};
 
 use crate::cluster::*;
 use crate::sharing::while_watching;
@@ -97,4 +97,99 @@ fn a_slow_read_returns_while_its_lease_keeps_ending() {
         file.close();
     };
     while_watching(vec![every_100_ms(append_on_the_same_host)], || read(CHUNK));
+}
+
+/// Returns each host's handle, once their taking turns has made the file shared.
+fn share<const HOSTS: usize>(cluster: &Cluster) -> [File; HOSTS] {
+    let files = cluster.clients().map(|client| File::open(&client, "file"));
+    files.iter().cycle().take(3 * HOSTS).for_each(|file| file.write(0, &[1]));
+    files
+}
+
+fn start_write(file: &File, offset: usize, bytes: &[u8]) -> Call<Option<i32>> {
+    let bytes = bytes.to_vec();
+    Call::start(file, move |file| errno(file.client.write(file.handle, offset as u64, &bytes)))
+}
+
+/// Leaves room for small writes, but not for one of a few MiB.
+fn fill(cluster: &Cluster) {
+    let client = cluster.client();
+    store(&client, "spare", &pattern(1, MIB));
+    let mut names = (0..).map(|number| format!("filler-{number}"));
+    // Each file is one chunk, so the one that fails leaves nothing behind to be freed later.
+    let mut try_store = |bytes: &[u8]| {
+        let file = File::open(&client, &names.next().unwrap());
+        errno(client.write(file.handle, 0, bytes).and_then(|()| client.fsync(file.handle)))
+    };
+    for bytes in [pattern(2, CHUNK), pattern(2, MIB / 4)] {
+        assert_eq!((0..).find_map(|_| try_store(&bytes)), Some(libc::ENOSPC));
+    }
+    client.unlink(ROOT, b"spare").unwrap();
+    eventually("a small write fits", || try_store(&pattern(2, 70_000)).is_none());
+}
+
+fn small_cluster() -> Cluster {
+    Cluster::with(Options { servers: Some(1), drives: Some(1), drive_gib: Some(1), ..Options::default() })
+}
+
+/// Runs `start` while meta is paused, so that the calls which it starts are under way together.
+fn together<T>(cluster: &Cluster, start: impl FnOnce() -> T) -> T {
+    cluster.pause(Kind::Meta.node(0)).unwrap();
+    let calls = start();
+    sleep(Duration::from_millis(200));
+    cluster.resume(Kind::Meta.node(0)).unwrap();
+    calls
+}
+
+#[test]
+fn hosts_that_wait_for_each_others_slices_get_an_error_from_a_full_cluster() {
+    let cluster = small_cluster();
+    let files = share::<2>(&cluster);
+    let size = AttributeChanges { size: Some(64 * CHUNK as u64), ..Default::default() };
+    files[0].client.setattr(files[0].inode, None, size).unwrap();
+    fill(&cluster);
+    files.iter().cycle().take(6).for_each(|file| file.write(0, &[1]));
+
+    // Each host buffers the start of its slice, and then writes the end of the slice before the other's.
+    let starts = [16 * CHUNK + 4096, 32 * CHUNK + 4096];
+    files.iter().zip(starts).for_each(|(file, start)| file.write(start, &pattern(3, CHUNK - 8192)));
+    let writes =
+        together(&cluster, || [0, 1].map(|host| start_write(&files[host], starts[1 - host] - 9, b"end")));
+    for write in writes {
+        assert!(matches!(write.outcome("the write"), None | Some(libc::ENOSPC)));
+    }
+    for file in &files {
+        let sync = Call::start(file, |file| errno(file.client.fsync(file.handle)));
+        assert_eq!(sync.outcome("the sync"), Some(libc::ENOSPC));
+    }
+    let read = Call::start(&File::open(&cluster.client(), "file"), |file| file.read(0, 2));
+    assert_eq!(read.outcome("another host's read"), [1, 0]);
+}
+
+#[test]
+fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
+    let cluster = Cluster::up();
+    let [writer, appender] = share(&cluster);
+    let servers = cluster.plan().nodes(Kind::Storage);
+    servers.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let interrupt = Interrupt::default();
+    let guard = interrupt.clone();
+    let killed = Call::start(&writer, move |file| {
+        errno(guard.guard(|| file.client.write(file.handle, MIB as u64, b"killed")))
+    });
+    // The append waits for that write's reservation, and the host's next write waits behind the append.
+    sleep(Duration::from_millis(100));
+    let append = Call::start(&appender, |file| file.client.append(file.handle, b"record").unwrap());
+    sleep(Duration::from_millis(100));
+    let next = start_write(&writer, 2 * MIB, b"survivor");
+    sleep(Duration::from_millis(100));
+    interrupt.raise();
+    assert!(matches!(killed.outcome("the interrupted write"), None | Some(libc::EINTR)));
+    servers.iter().for_each(|&server| cluster.resume(server).unwrap());
+
+    assert_eq!(next.outcome("the next write"), None);
+    let offset = append.outcome("the append") as usize;
+    let reader = File::open(&cluster.client(), "file");
+    assert_eq!(reader.read(offset, 6), b"record");
+    assert_eq!(reader.read(2 * MIB, 8), b"survivor");
 }

@@ -257,11 +257,9 @@ impl Core {
         ranges.has_failed = true;
         ranges.sends.cancelled.store(true, Ordering::Relaxed);
         ranges.outbox.drop_dirty();
-        state.shared.in_doubt = true;
         record_dropped_writes(inode, state, error);
         inode.changed.notify_all();
-        let (core, inode) = (self.clone(), inode.clone());
-        self.recalls.run(move || _ = core.leave_sharing(&inode, &mut inode.state.lock()));
+        self.abandon_sharing(inode, state);
     }
 }
 

@@ -10,7 +10,7 @@ use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Reply};
 
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
-use crate::inode::{Guard, Inode};
+use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, pieces, touches_hole};
 use crate::{Error, Result, interrupt};
 
@@ -28,8 +28,8 @@ impl Progress {
 impl Core {
     /// `Recalled` and `NeedsOwnership` ask for the call to be redone under another lease.
     pub(super) fn write_shared(
-        &self,
-        inode: &Inode,
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         offset: u64,
         bytes: &[u8],
@@ -43,8 +43,8 @@ impl Core {
 
     /// As [`Self::write_shared`], but only if all of the write lies past the end of the file. Returns whether it did.
     pub(super) fn write_past_end(
-        &self,
-        inode: &Inode,
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         offset: u64,
         bytes: &[u8],
@@ -59,8 +59,8 @@ impl Core {
     }
 
     fn write_through(
-        &self,
-        inode: &Inode,
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         (epoch, extends): (Epoch, bool),
         offset: u64,
@@ -86,7 +86,9 @@ impl Core {
         if let Some(error) = outcomes.into_iter().find_map(Result::err) {
             // A fenced chain rejects this lease's writes for good. After any other error the write may still land.
             let is_fenced = error.is_refusal(&Refusal::Fenced);
-            state.shared.in_doubt |= !is_fenced || extends;
+            if !is_fenced || extends {
+                self.abandon_sharing(inode, state);
+            }
             return Err(if is_fenced { meta::Error::Recalled.into() } else { error });
         }
         if !extends {
@@ -114,6 +116,21 @@ impl Core {
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
         Ok(())
+    }
+
+    /// For a shared mode under which a write has failed, and may still land. Other calls may be waiting for that write's
+    /// reservation or range lease, so the mode is given up at once, in the background.
+    pub(super) fn abandon_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        if std::mem::replace(&mut state.shared.in_doubt, true) {
+            return;
+        }
+        let (core, inode) = (self.clone(), inode.clone());
+        self.recalls.run(move || {
+            let mut state = inode.state.lock();
+            if state.shared.in_doubt {
+                _ = core.leave_sharing(&inode, &mut state);
+            }
+        });
     }
 
     /// Has meta set the modification time, which overwrites alone do not.
