@@ -117,7 +117,9 @@ pub struct HeldLock {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionState {
     Active,
-    /// Its lease has run out, so nobody waits for it. It still keeps these unlinked files.
+    /// Its lease has run out, so nobody waits for it. It still keeps these unlinked files. The volume's root in this
+    /// list means that the session may have any other unlinked file open too, because it expired before it had told a
+    /// new leader which.
     Expired {
         orphans: Vec<InodeId>,
     },

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChunkId, InodeId, Layout, Moment, Place};
+use catena_types::{ChainId, ChunkId, ClientId, InodeId, Layout, Moment, Place};
 
 use super::Volume;
 use crate::tree::{Change, Garbage, Tree};
@@ -39,6 +39,8 @@ pub struct GarbagePage {
 pub struct Cleanup {
     /// Unlinked inodes, each with the time at which its last hold ended.
     unused: VecDeque<(Moment, InodeId)>,
+    /// The inodes that were unlinked before this term. A session that this leader has not heard from may have them open.
+    inherited: BTreeSet<InodeId>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
@@ -49,7 +51,7 @@ impl Cleanup {
     /// Queues every unlinked inode. One that turns out to be held is skipped when its time comes.
     pub fn new(tree: &Tree, now: Moment) -> Self {
         let unused = tree.orphans.iter().map(|&inode| (now, inode)).collect();
-        Self { unused, reminded: now, needs_sweep: BTreeSet::new() }
+        Self { unused, inherited: tree.orphans.clone(), reminded: now, needs_sweep: BTreeSet::new() }
     }
 
     pub fn request_sweep(&mut self, inode: InodeId) {
@@ -193,11 +195,22 @@ impl Volume {
         }
     }
 
+    /// The client's session has made its claims, or has ended. The unlinked files that were kept in case it had them
+    /// open can go, unless another such session is left.
+    pub(super) fn forget_unknown_holds(&mut self, client: ClientId) {
+        if self.sessions.with_unknown_holds.remove(&client) && self.sessions.with_unknown_holds.is_empty() {
+            self.cleanup.inherited.clone().into_iter().for_each(|inode| self.queue_if_unused(inode));
+        }
+    }
+
     fn is_unused(&self, inode: InodeId) -> bool {
-        self.tree.orphans.contains(&inode) && self.leases.holders(inode).next().is_none()
+        self.tree.orphans.contains(&inode)
+            && self.leases.holders(inode).next().is_none()
+            && (self.sessions.with_unknown_holds.is_empty() || !self.cleanup.inherited.contains(&inode))
     }
 
     fn remove_inode(&mut self, inode: InodeId) {
+        self.cleanup.inherited.remove(&inode);
         self.discard(inode, self.tree.inodes[&inode].layout.clone());
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.change(Change::Xattr { inode, name, value: None });

@@ -102,6 +102,9 @@ pub struct Sessions {
     counts: SessionCounts,
     /// Sessions that may hold an earlier leader's leases, and have not yet said which.
     pub(super) unreclaimed: BTreeSet<ClientId>,
+    /// Sessions that expired while they were unreclaimed, and have not joined since. No call waits for them, but they
+    /// may have unlinked files open.
+    pub(super) with_unknown_holds: BTreeSet<ClientId>,
     pub(super) replaced: ReplacedClients,
     /// The limit on holds that every session is told.
     max_holds: u32,
@@ -118,6 +121,7 @@ impl Sessions {
             table,
             counts,
             unreclaimed,
+            with_unknown_holds: BTreeSet::new(),
             replaced,
             max_holds: u32::MAX,
             limits_updated: now,
@@ -175,6 +179,9 @@ impl Volume {
                     _ = self.sessions.unreclaimed.insert(client)
                 }
                 SessionState::Expired { mut orphans } => {
+                    if orphans.contains(&self.settings.volume.root()) {
+                        self.sessions.with_unknown_holds.insert(client);
+                    }
                     orphans.retain(|inode| self.tree.orphans.contains(inode));
                     orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
                 }
@@ -223,6 +230,7 @@ impl Volume {
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
             self.drop_unclaimed(client, &claimed);
+            self.forget_unknown_holds(client);
             // A returning session may rely on leases from the last leader until it has read this answer.
             if !expired {
                 self.stop_awaiting(client);
@@ -330,6 +338,7 @@ impl Volume {
         }
         self.change(Change::Session { client, state: None });
         self.stop_awaiting(client);
+        self.forget_unknown_holds(client);
         self.sessions.counts.remove(client);
         let session = self.sessions.table.remove(&client).expect("it was just used");
         for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
@@ -421,7 +430,12 @@ impl Volume {
         session.joining = Some(BTreeSet::new());
         session.notices.clear();
         let held = session.held.clone();
-        let orphans = held.intersection(&self.tree.orphans).copied().collect();
+        let mut orphans = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
+        if self.sessions.is_unreclaimed(client) {
+            self.sessions.with_unknown_holds.insert(client);
+        }
+        orphans
+            .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             self.edit_hold(inode, client, |hold| hold.expire());

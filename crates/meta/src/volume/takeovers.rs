@@ -53,6 +53,9 @@ impl Volume {
         if self.sessions.is_unreclaimed(predecessor) {
             self.sessions.unreclaimed.insert(successor);
         }
+        if self.sessions.with_unknown_holds.contains(&predecessor) {
+            self.sessions.with_unknown_holds.insert(successor);
+        }
         self.end_session(predecessor);
     }
 }

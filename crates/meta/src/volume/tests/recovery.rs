@@ -133,6 +133,54 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
     assert!(matches!(rig.notices(B)[..], [Notice::Recall(Recall { unlinked: true, .. })]));
 }
 
+/// B has an unlinked file open, and is silent across `failovers` failovers, for longer than its lease each time.
+fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    let serial = rig.info(B, acquire(inode, Want::Read)).serial;
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let unlinking = rig.send(A, unlink("file"));
+    while rig.answer(unlinking).is_none() {
+        for notice in rig.notices(B) {
+            let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice else { continue };
+            rig.release(B, Release { inode, serial, names, mode, forget: false, abandon: false });
+        }
+    }
+    for _ in 0..failovers {
+        rig.fail_over();
+        [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+        rig.pass(2 * LEASE_EXPIRES_AFTER);
+    }
+    (rig, Claim { inode, serial, names: false, mode: LeaseMode::None, locked: false })
+}
+
+#[test]
+fn an_unlinked_file_is_kept_for_a_host_that_is_silent_across_failovers() {
+    for failovers in 1..=2 {
+        let (mut rig, claim) = silent_holder_of_an_unlinked_file(failovers);
+        assert_eq!(rig.garbage(), []);
+        assert_eq!(rig.rejoin(B, vec![claim]).lost, []);
+    }
+}
+
+#[test]
+fn a_file_that_was_kept_for_a_silent_host_goes_when_the_host_does_not_claim_it_or_never_returns() {
+    for returns in [true, false] {
+        let (mut rig, _) = silent_holder_of_an_unlinked_file(1);
+        rig.make_written("later", 2 * CHUNK);
+        rig.call(A, unlink("later")).unwrap();
+        rig.pass(Duration::from_secs(3));
+        assert_eq!(rig.garbage(), [0, 1], "a file that is unlinked after the failover is not kept");
+        if returns {
+            rig.rejoin(B, vec![]);
+        } else {
+            rig.pass(crate::volume::sessions::SESSION_ENDS_AFTER);
+        }
+        rig.pass(Duration::from_secs(3));
+        assert_eq!(rig.garbage(), [0, 1, 0]);
+    }
+}
+
 #[test]
 fn churn_does_not_grow_the_log_and_a_standby_that_fell_behind_recovers() {
     let mut rig = Rig::new();
