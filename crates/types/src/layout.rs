@@ -177,6 +177,17 @@ impl Layout {
         rest
     }
 
+    /// The same places, in less room: a run that shares its generation with neither neighbour is [narrowed](Run::narrowed).
+    /// The others are likely to share their stripes, which are encoded once.
+    pub fn compacted(&self) -> Self {
+        let generation_at = |position: usize| self.runs.get(position).map(|run| run.generation);
+        let compact = |(position, run): (usize, &Run)| {
+            let neighbours = [position.wrapping_sub(1), position + 1].map(generation_at);
+            if neighbours.contains(&Some(run.generation)) { run.clone() } else { run.narrowed() }
+        };
+        Self { runs: self.runs.iter().enumerate().map(compact).collect() }
+    }
+
     /// Binds everything that `newer` binds.
     pub fn overlay(&mut self, newer: &Self) {
         newer.runs.iter().for_each(|run| self.bind(run.clone()));

@@ -29,6 +29,7 @@ pub use members::{MemberPage, MemberSet};
 use names::Names;
 pub use names::digest;
 pub use paths::Contents;
+pub use queries::for_message;
 pub use records::*;
 pub use rewrite::Rewrite;
 pub use snapshots::Snapshots;

@@ -1,12 +1,26 @@
 //! Questions about inodes, files and sessions that the durable state answers by itself.
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Place};
-use catena_wire::meta::{Error, Kind, Proposal};
+use catena_wire::meta::{Error, Kind, Meta, Proposal};
+use catena_wire::{Service, encoding};
 
 use super::{HeldLock, Inode, SessionState, Taint, Tree};
 
-/// Keeps a layout within one message.
+/// Every grant carries a whole layout, in one message. The rest of the message is room for the chunks of writes that
+/// were admitted below this limit, and are not bound yet.
+const MAX_LAYOUT_BYTES: usize = <Meta as Service>::MAX_FRAME_BYTES / 4 * 3;
+/// Bounds the memory that one file's writers can make meta and every reader use.
 const MAX_RUNS: usize = 500_000;
+
+/// At least the bytes that the layout takes in a message. It is far quicker than encoding the layout.
+fn most_encoded_bytes(layout: &Layout) -> usize {
+    layout.runs().iter().map(|run| 40 + 5 * run.stripe.stored_length()).sum()
+}
+
+/// The form in which a layout is sent to a client.
+pub fn for_message(layout: &Layout) -> Layout {
+    if most_encoded_bytes(layout) > MAX_LAYOUT_BYTES / 256 { layout.compacted() } else { layout.clone() }
+}
 
 impl Tree {
     pub fn inode(&self, inode: InodeId) -> Result<&Inode, Error> {
@@ -49,8 +63,20 @@ impl Tree {
     }
 
     pub fn check_may_add_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
-        let is_full = self.file(inode)?.layout.runs().len() > MAX_RUNS && !bound.is_empty();
-        if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
+        match self.file(inode)?.layout.runs().len() {
+            _ if bound.is_empty() => Ok(()),
+            runs if runs > MAX_RUNS => Err(Error::FileTooLarge),
+            _ => self.check_layout_fits(inode, bound),
+        }
+    }
+
+    /// Refuses to add chunks to a file if its layout, with `bound`, might no longer fit in a message.
+    pub fn check_layout_fits(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
+        let layout = &self.file(inode)?.layout;
+        let fits = most_encoded_bytes(layout) + most_encoded_bytes(bound) <= MAX_LAYOUT_BYTES
+            || encoding::encode(&for_message(layout)).len() + encoding::encode(bound).len()
+                <= MAX_LAYOUT_BYTES;
+        if fits { Ok(()) } else { Err(Error::FileTooLarge) }
     }
 
     pub fn is_end_overwritable(&self, inode: InodeId) -> bool {

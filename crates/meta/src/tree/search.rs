@@ -7,6 +7,7 @@ use catena_types::{ChainId, InodeId, Run};
 use catena_wire::meta::{Error, Kind, Reply, Response, SearchCursor};
 
 use super::Tree;
+use super::for_message;
 use super::paths::{Contents, EntryPosition};
 
 const ENTRIES_PER_PAGE: usize = 20_000;
@@ -53,7 +54,7 @@ impl Tree {
             return match view.record.kind {
                 Kind::File => Ok(Reply::Layout {
                     size: view.record.size,
-                    layout: view.layout.clone(),
+                    layout: for_message(view.layout),
                     is_being_written: false,
                 }),
                 Kind::Directory => Err(Error::IsDirectory),
@@ -61,7 +62,7 @@ impl Tree {
             };
         }
         let (file, is_being_written) = (self.file(inode)?, self.is_being_written(inode));
-        Ok(Reply::Layout { size: file.record.size, layout: file.layout.clone(), is_being_written })
+        Ok(Reply::Layout { size: file.record.size, layout: for_message(&file.layout), is_being_written })
     }
 
     /// Visits one page of entries, and returns where the next begins. `visit` returns the bytes that it has found.

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 
 use bytes::Bytes;
-use catena_types::{CHUNK_BYTES, ClientId, InodeId, MAX_FILE_BYTES, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{
     Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, Reply, SHARED_IDLE,
     Serial,
@@ -431,6 +431,9 @@ impl Volume {
         let end = self.end_of_backlog(inode) + length;
         if end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
+        }
+        if end.div_ceil(CHUNK_BYTES.into()) > (end - length).div_ceil(CHUNK_BYTES.into()) {
+            self.tree.check_layout_fits(inode, &Layout::default())?;
         }
         self.check_quota_to_grow(inode, &(size..end))?;
         self.contention.record_shared_use(inode, client, self.now.moment);

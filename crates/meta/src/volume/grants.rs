@@ -6,6 +6,7 @@
 //! own it again.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
@@ -17,10 +18,18 @@ use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
-use crate::tree::{Record, Taint};
+use crate::tree::{Record, Taint, for_message};
 
 /// A layout with more runs is sent only to a client that asks to read or write.
 pub const MAX_UNASKED_RUNS: usize = 64;
+/// A file with more runs is shared even by a lone writer, since each ownership would add a run.
+const MAX_OWNED_RUNS: usize = 16_384;
+
+/// How long the appends to a file with so many runs must pause before their write epoch ends. Each write epoch adds a
+/// run, so the pause grows with the layout. A year of bursts then adds at most 130,000 runs, however they are spaced.
+pub(super) fn pause_that_ends_appending(runs: usize) -> Duration {
+    SHARED_IDLE * runs.max(256) as u32 / 256
+}
 
 /// The client and the call that an inode's information is for.
 #[derive(Clone, Copy, Debug)]
@@ -85,7 +94,7 @@ impl Volume {
         let hold = self.leases.get(info.inode, client).copied().unwrap_or_default();
         if matches!(hold.mode, LeaseMode::Owned(_)) && !hold.mode_recalled {
             self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
-            info.grant = Some((hold.mode, self.tree.inodes[&info.inode].layout.clone()));
+            info.grant = Some((hold.mode, for_message(&self.tree.inodes[&info.inode].layout)));
             info.quota_grant = self.top_up_quota_grant(info.inode, 0);
             info.frozen_below = self.tree.frozen_below(info.inode);
         }
@@ -117,8 +126,9 @@ impl Volume {
 
     /// Lets files that are no longer contended go back to being cached or owned.
     pub(super) fn unshare_uncontended(&mut self) {
-        let idle =
-            |(&inode, &appended): (&InodeId, &Moment)| (inode, self.now.moment - appended >= SHARED_IDLE);
+        let idle = |(&inode, &appended): (&InodeId, &Moment)| {
+            (inode, self.now.moment - appended >= pause_that_ends_appending(self.run_count(inode)))
+        };
         for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
             if idle && !self.jobs.is_busy(inode) && !self.backlogs.is_pending(inode) {
                 self.stop_sequencing(inode);
@@ -136,6 +146,7 @@ impl Volume {
                 // Another host's append needs no lease, and would keep the writer from becoming the owner.
                 let alone = readers.is_none()
                     && second.is_none()
+                    && self.run_count(inode) <= MAX_OWNED_RUNS
                     && first.is_some_and(|writer| !self.backlogs.has_records_of_others(inode, writer));
                 let writers_left = readers.is_some() && first.is_none() && (writers.is_some() || !written);
                 if alone || writers_left {
@@ -143,6 +154,10 @@ impl Volume {
                 }
             }
         }
+    }
+
+    fn run_count(&self, inode: InodeId) -> usize {
+        self.tree.inodes.get(&inode).map_or(0, |file| file.layout.runs().len())
     }
 
     /// Recalls the shared leases. No call waits for that, so the file is not blocked.
@@ -258,7 +273,10 @@ impl Volume {
             self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.tree.is_expired(other));
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
-        if want != Want::Own && (has_other_writers || self.contention.is_contended(inode, self.now.moment)) {
+        let is_for_sharing = has_other_writers
+            || self.contention.is_contended(inode, self.now.moment)
+            || self.run_count(inode) > MAX_OWNED_RUNS;
+        if want != Want::Own && is_for_sharing {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(LeaseMode::SharedWrite(epoch));
@@ -291,7 +309,7 @@ impl Volume {
             attributes: self.attributes(inode, &stored.record),
             target: stored.record.target(),
             names,
-            grant: mode.map(|mode| (mode, stored.layout.clone())),
+            grant: mode.map(|mode| (mode, for_message(&stored.layout))),
             quota_grant,
             is_immutable: false,
             frozen_below: mode

@@ -302,6 +302,7 @@ impl Volume {
         }
         let needed = indexes(&bytes);
         if self.tree.inodes[&inode].layout.slice(needed.clone()).chunk_count() < needed.end - needed.start {
+            self.tree.check_layout_fits(inode, &Layout::default())?;
             let mut before = needed.start.saturating_sub(2)..needed.start;
             let layout = &self.tree.inodes[&inode].layout;
             let is_dense = !before.is_empty() && before.all(|index| layout.place(index).is_some());
