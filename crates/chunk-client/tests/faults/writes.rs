@@ -24,6 +24,8 @@ fn a_write_leaves_a_frozen_head_when_the_manager_does() {
         cluster.change(CHAIN, &[1, 2]);
         assert_eq!(writer.join().unwrap().unwrap().chain, ChainVersion(2));
     });
+    // The write may have learnt of the change by asking for that one chain, before the table's next page was due.
+    eventually(|| cluster.world().chains_sent >= 2);
     assert_eq!(cluster.world().chains_sent, 2, "each version of the chain travels once");
 }
 
