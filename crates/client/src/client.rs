@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
@@ -148,6 +149,8 @@ pub(crate) struct Core {
     pub recalls: Arc<ThreadPool>,
     /// Threads for the maintenance thread's syncs and releases.
     pub tasks: Arc<ThreadPool>,
+    /// [`Client::shutdown`] has begun, and may already have flushed any file.
+    is_stopping: AtomicBool,
 }
 
 /// A client that has reached the cluster and has no session yet, so it can wait beside the client that it will replace.
@@ -237,16 +240,13 @@ impl Client {
         self.core.endpoint.credentials.clone()
     }
 
-    /// Makes every write durable and gives up every lease and lock. Later calls fail.
+    /// Makes every write durable and gives up every lease and lock. Fails if a write was dropped, now or earlier, and
+    /// no sync has reported that. Later calls fail, and so does a write that is still running.
+    ///
+    /// After `EINTR` the client has not stopped.
     pub fn shutdown(&self) -> Result<()> {
-        let mut outcome = Ok(());
-        for inode in self.core.inodes.watched() {
-            let mut state = inode.state.lock();
-            let errors = state.errors.counts();
-            self.core.await_appends(&inode, &mut state)?;
-            self.core.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
-            outcome = outcome.and(state.errors.check_writes_since(&errors));
-        }
+        self.core.is_stopping.store(true, SeqCst);
+        let outcome = self.core.flush_all().inspect_err(|_| self.core.is_stopping.store(false, SeqCst))?;
         for session in self.core.sessions.all() {
             session.leave();
         }
@@ -271,7 +271,33 @@ impl Core {
             recalls: ThreadPool::new("recall", RECALL_THREADS),
             tasks: ThreadPool::new("task", TASK_THREADS),
             recovery,
+            is_stopping: AtomicBool::new(false),
         }
+    }
+
+    /// A write that passes this check after it was buffered will be flushed by [`Client::shutdown`].
+    pub fn check_running(&self) -> Result<()> {
+        if self.is_stopping.load(SeqCst) { Err(Error::stopped()) } else { Ok(()) }
+    }
+
+    /// The outer error is an interruption. The inner one says that writes are lost.
+    fn flush_all(self: &Arc<Self>) -> Result<Result<()>> {
+        let mut outcome = Ok(());
+        for inode in self.inodes.watched() {
+            let mut state = inode.state.lock();
+            let errors = state.errors.counts();
+            self.await_appends(&inode, &mut state)?;
+            self.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
+            outcome = outcome.and(state.errors.check_writes_since(&errors));
+        }
+        // A file whose writes were dropped earlier is no longer watched.
+        for inode in self.sessions.all().iter().flat_map(|session| self.inodes.of(session.volume)) {
+            let state = inode.state.lock();
+            if state.has_error_to_report() {
+                outcome = outcome.and(state.errors.check_safe_since(&state.errors.counts()));
+            }
+        }
+        Ok(outcome)
     }
 
     /// Opens the session on first use.

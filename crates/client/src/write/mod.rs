@@ -34,7 +34,7 @@ mod zero_copy;
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{CHUNK_BYTES, MAX_FILE_BYTES};
+use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
 pub use hedging::{Exemption, Hedging};
 pub(crate) use merge::finish_merging;
@@ -135,7 +135,7 @@ impl Client {
                 let max_end = range.start + MAX_STEP_BYTES as u64;
                 let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core.write(file, Position::At(range.start), step, WriteOptions::default())?;
+                self.core.write_copy(file, Position::At(range.start), step)?;
                 range.start = end;
             }
             Ok(())
@@ -165,16 +165,15 @@ impl Client {
         self.change(handle, |file| {
             let mut steps = bytes.chunks(MAX_STEP_BYTES);
             let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
-            let offset = self.core.write(file, Position::End, first, WriteOptions::default())?;
-            steps.try_for_each(|step| {
-                self.core.write(file, Position::End, step, WriteOptions::default()).map(drop)
-            })?;
+            let offset = self.core.write_copy(file, Position::End, first)?;
+            steps.try_for_each(|step| self.core.write_copy(file, Position::End, step).map(drop))?;
             Ok(offset)
         })
     }
 
     fn change<T>(&self, handle: Handle, change: impl FnOnce(&OpenFile) -> Result<T>) -> Result<T> {
         let file = self.core.handles.writable(handle)?;
+        self.core.check_running()?;
         file.check_writes(&file.inode.state.lock())?;
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
@@ -186,7 +185,7 @@ impl Client {
         if file.options.sync {
             self.fsync(handle)?;
         }
-        Ok(value)
+        self.core.check_running().map(|()| value)
     }
 }
 
@@ -217,6 +216,14 @@ impl Write<'_> {
 }
 
 impl Core {
+    /// For bytes in a program's own memory, which must not be touched while the file is locked. They may be in a mapping
+    /// of this very file, and the page fault then waits for a recall that needs the lock.
+    fn write_copy(self: &Arc<Self>, file: &OpenFile, position: Position, bytes: &[u8]) -> Result<u64> {
+        let memory_bytes = Buffer::allocated_for(bytes.len());
+        let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze(), memory_bytes };
+        self.write(file, position, &copy.bytes, WriteOptions { accepted: None, zero_copy: Some(&copy) })
+    }
+
     /// Returns the offset written at, if the position is [`Position::End`]. The lease may change during any wait, so an
     /// attempt that has waited returns `None`, and the next attempt checks the lease again.
     fn write(
