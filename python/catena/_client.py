@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
 from . import _proxy
-from ._file import READ_THREADS, File, as_buffer, natural
+from ._file import READ_THREADS, File, as_buffer, natural, outlives_proxy, read_batch
 from ._process import PerProcess, native
 
 if TYPE_CHECKING:
@@ -106,16 +106,20 @@ class Client:
         """As `read_into`, for `(file or path, offset, length)`, into new `bytes`."""
         return self._read(((file, at, natural(length)) for file, at, length in ranges), threads)
 
+    @outlives_proxy
     def open(self, path: Path, mode: str = "rb", *, sync: bool = False) -> File:
         """With `sync`, each write is durable when it returns."""
         return File(self, plain(path), mode, sync=sync)
 
+    @outlives_proxy
     def stat(self, path: Path, *, follow_symlinks: bool = True) -> os.stat_result:
         return self._reading_session().stat(plain(path), follow_symlinks)
 
+    @outlives_proxy
     def listdir(self, path: Path) -> list[str]:
         return self._reading_session().names(plain(path))
 
+    @outlives_proxy
     def scan(self, path: Path) -> dict[str, os.stat_result]:
         """Each name in a directory with its `stat`, fetched in parallel. Links are not followed."""
         return dict(self._reading_session().scan(plain(path)))
@@ -130,12 +134,13 @@ class Client:
         self._session().unlink(plain(path))
 
     def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
-        """Atomic and durable, as are this client's writes to the file by then."""
+        """Atomic and durable, as are the writes to the file by then."""
         self._session().rename(plain(source), plain(target), replace)
 
     def symlink(self, target: Path, path: Path) -> None:
         self._session().symlink(os.fspath(target), plain(path))
 
+    @outlives_proxy
     def readlink(self, path: Path) -> str:
         return self._reading_session().readlink(plain(path))
 
@@ -175,11 +180,19 @@ class Client:
     def close(self) -> None:
         """Makes every write durable and hands back every lease, as the end of the process does.
 
-        Files that are open stop working. A later call by path connects again.
+        Raises if a write was dropped, and no `fsync` has reported that. Files that are open stop working. A
+        later call by path connects again.
         """
-        for session in {self._reading_sessions.take(), self._sessions.take()}:
-            if session is not None:
+        reading, session = self._reading_sessions.take(), self._sessions.take()
+        if reading is not None and reading is not session:
+            reading.close()
+        if session is not None:
+            try:
                 session.close()
+            except KeyboardInterrupt:
+                # It is still connected, and the next `close` must not succeed without it.
+                self._sessions.here().fill(lambda: session)
+                raise
 
     def __enter__(self) -> Self:
         return self
@@ -201,6 +214,9 @@ class Client:
         """A process that has its own client reads through it, so reading its own writes recalls no lease."""
         return self._sessions.here().value or self._reading_sessions.here().fill(self._connect_to_read)
 
+    def _leave_proxy(self) -> None:
+        self._session()
+
     def _connect_to_read(self) -> Session:
         session = _proxy.connect(self._settings, self._has_connected or self._settings.wait_seconds is None)
         self._has_connected |= session is not None
@@ -215,13 +231,12 @@ class Client:
     def _read(self, ranges: Iterable[tuple[File | Path, int, memoryview | int]], threads: int) -> list[Any]:
         with ExitStack() as stack:
             opened: dict[Path, File] = {}
-            requests = []
+            requests: list[tuple[File, int, memoryview | int]] = []
             for file, offset, target in ranges:
                 if not isinstance(file, File):
                     file = opened.get(file) or opened.setdefault(file, stack.enter_context(self.open(file)))
-                requests.append((file._reader(), natural(offset), target))
-            answers: list[Any] = native().read(requests, threads)
-            return answers
+                requests.append((file, natural(offset), target))
+            return read_batch(requests, threads)
 
 
 _SHARED: dict[Settings, Client] = {}

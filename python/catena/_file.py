@@ -6,12 +6,14 @@ The client under them reads ahead and writes behind, under leases.
 from __future__ import annotations
 
 import errno
+import functools
 import io
 import operator
 import os
 import sys
-from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._process import PerProcess, native
 
@@ -30,6 +32,8 @@ if TYPE_CHECKING:
 
     Memory: TypeAlias = Buffer | Array | Tensor
 
+Method = TypeVar("Method", bound=Callable[..., Any])
+
 #: Enough to keep several servers busy with one batch.
 READ_THREADS = 8
 
@@ -37,6 +41,8 @@ _LINE_GUESS_BYTES = 4 << 10
 _LINES_BYTES = 256 << 10
 # Above this, it pays to ask for the size before allocating a buffer that the file may not fill.
 _LARGE_READ_BYTES = 16 << 20
+#: A read to the end of a file asks for this much more than the size, since only a short read proves the end.
+MARGIN_BYTES = 4 << 10
 
 _FLAGS = {
     "r": os.O_RDONLY,
@@ -62,6 +68,34 @@ def natural(number: int) -> int:
     return number
 
 
+def outlives_proxy(method: Method) -> Method:
+    """If the read proxy has gone and none can be started, connects to the cluster and calls again."""
+
+    @functools.wraps(method)
+    def call(self: Any, *arguments: Any, **options: Any) -> Any:
+        try:
+            return method(self, *arguments, **options)
+        except ConnectionRefusedError:
+            self._leave_proxy()
+            return method(self, *arguments, **options)
+
+    return cast(Method, call)
+
+
+def read_batch(requests: Sequence[tuple[File, int, memoryview | int]], threads: int) -> list[Any]:
+    """Each request is a file, an offset, and a buffer or a length. It too outlives the proxy."""
+
+    def attempt() -> Any:
+        return native().read([(file._reader(), at, target) for file, at, target in requests], threads)
+
+    try:
+        return list(attempt())
+    except ConnectionRefusedError:
+        for file, _, _ in requests:
+            file._leave_proxy()
+        return list(attempt())
+
+
 def _flags_of(mode: str) -> int:
     kind = mode.replace("b", "", 1).replace("+", "", 1)
     if kind not in _FLAGS or "b" not in mode:
@@ -85,19 +119,19 @@ class File(io.BufferedIOBase):
         handle = self._handles.here().fill(lambda: session.open(path, self._flags))
         self._inode = handle.inode
         self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
+        self._lines, self._lines_position = io.BytesIO(), 0
 
     def pread(self, length: int, offset: int) -> bytes:
         """As `os.pread`."""
         length, offset = natural(length), natural(offset)
         if length > _LARGE_READ_BYTES:
-            length = min(length, max(self.size - offset, 0) + _LARGE_READ_BYTES)
-        data: bytes = native().read([(self._reader(), offset, length)], READ_THREADS)[0]
+            return self._read_at_most(length, offset)
+        data: bytes = read_batch([(self, offset, length)], READ_THREADS)[0]
         return data
 
     def pread_into(self, buffer: Memory, offset: int) -> int:
         """Fills the buffer, and returns how many bytes there were."""
-        request = (self._reader(), natural(offset), memoryview(as_buffer(buffer)))
-        filled: int = native().read([request], READ_THREADS)[0]
+        filled: int = read_batch([(self, natural(offset), memoryview(as_buffer(buffer)))], READ_THREADS)[0]
         return filled
 
     def pwrite(self, data: Memory, offset: int) -> int:
@@ -109,9 +143,17 @@ class File(io.BufferedIOBase):
         return self._writer().append(as_buffer(data))[0]
 
     def fsync(self) -> None:
-        """Makes this client's writes to the file durable, and reports any that failed."""
-        self._handle().sync()
+        """Makes the writes to the file durable, and reports any that failed."""
+        if not (handle := self._handle()).is_proxied:
+            return handle.sync()
+        # The proxy only reads, and knows nothing of this process's writes.
+        direct = self._client._session().reopen(self.name, self._inode)
+        try:
+            direct.sync()
+        finally:
+            direct.close()
 
+    @outlives_proxy
     def stat(self) -> os.stat_result:
         return self._handle().stat()
 
@@ -128,13 +170,13 @@ class File(io.BufferedIOBase):
         """Makes every write durable, and reports any that failed."""
         super().close()
         if (handle := self._handles.take()) is not None:
-            handle.close()
+            # Only a proxy refuses, and one that has gone has closed its files.
+            with suppress(ConnectionRefusedError):
+                handle.close()
 
     def read(self, size: int | None = -1) -> bytes:
         with self._handles.here().lock:
-            if size is None or size < 0:
-                size = max(self.size - self._position, 0)
-            data = self.pread(size, self._position)
+            data = self.pread(sys.maxsize if size is None or size < 0 else size, self._position)
             self._position += len(data)
             return data
 
@@ -160,17 +202,10 @@ class File(io.BufferedIOBase):
 
     def __iter__(self) -> Iterator[bytes]:
         """Fetches many lines at a time, so it is the only call that can miss another host's overwrite."""
-        while True:
-            block, expected = self.pread(_LINES_BYTES, self._position), self._position
-            for line in io.BytesIO(block[: block.rfind(b"\n") + 1]):
-                expected = self._position = expected + len(line)
-                yield line
-                if self._position != expected:
-                    break
-            if b"\n" not in block:
-                if not (line := self.readline()):
-                    return
-                yield line
+        with self._handles.here().lock:
+            self._lines = io.BytesIO()
+        while line := self._next_line():
+            yield line
 
     def write(self, data: Memory) -> int:
         with self._handles.here().lock:
@@ -209,6 +244,38 @@ class File(io.BufferedIOBase):
         if self.writable():
             raise TypeError(f"cannot pickle {self.name}, which is open for writing")
         return File, (self._client, self.name), {"_position": self.tell()}
+
+    def _read_at_most(self, length: int, offset: int) -> bytes:
+        """The file may grow after its size is known, so a read that fills its buffer is repeated."""
+        margin = MARGIN_BYTES
+        while True:
+            wanted = min(length, max(self.size - offset, 0) + margin)
+            # Unlike `bytes`, this can be shortened without a copy.
+            buffer = io.BytesIO(bytes(wanted))
+            filled = self.pread_into(buffer.getbuffer(), offset)
+            if filled < wanted or wanted == length:
+                buffer.truncate(filled)
+                return buffer.getvalue()
+            margin *= 8
+
+    def _next_line(self) -> bytes:
+        """All iterators share the fetched lines, which are void once another call moves the position."""
+        with self._handles.here().lock:
+            line = self._lines.readline() if self._position == self._lines_position else b""
+            if not line:
+                block = self.pread(_LINES_BYTES, self._position)
+                self._lines = io.BytesIO(block[: block.rfind(b"\n") + 1])
+                if not (line := self._lines.readline()):
+                    return self.readline()
+            self._position = self._lines_position = self._position + len(line)
+            return line
+
+    def _leave_proxy(self) -> None:
+        """The next call opens the file again, through this process's own connection."""
+        self._client._leave_proxy()
+        with (slot := self._handles.here()).lock:
+            if slot.value is not None and slot.value.is_proxied:
+                slot.value = None
 
     def _check_open(self) -> None:
         if self.closed:

@@ -7,6 +7,7 @@ import posixpath
 import secrets
 import shutil
 import stat
+import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -18,10 +19,10 @@ from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
 from ._client import Client, Path, plain
-from ._file import File
+from ._file import MARGIN_BYTES, File
 
 _COPY_BYTES = 16 << 20
-_SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds")
+_SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
 _TYPES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 
 
@@ -166,16 +167,39 @@ class CatenaFileSystem(AbstractFileSystem):
         except OSError as error:
             if error.errno != errno.EXDEV:
                 raise
-            self._copy_tree(source, target)
-            self._remove(source, depth=-1)
+            # Only what was copied is removed, so a file that has appeared meanwhile is not lost.
+            for copied in self._copy_tree(source, target):
+                self._remove(copied, depth=0)
 
-    def _copy_tree(self, source: str, target: str) -> None:
-        if self.islink(source):
-            return self.client.symlink(self.client.readlink(source), target)
-        self.cp_file(source, target)
-        for name in self.client.listdir(source) if self.isdir(source) else ():
-            self._copy_tree(posixpath.join(source, name), posixpath.join(target, name))
-        self.client.chmod(target, self.client.stat(source).st_mode)
+    def _copy_tree(self, source: str, target: str) -> list[str]:
+        """Returns what it has copied, each directory after its contents.
+
+        A move is no part of a transaction, which could otherwise discard the only copy.
+        """
+        status, copied = self.client.stat(source, follow_symlinks=False), []
+        if stat.S_ISLNK(status.st_mode):
+            self.client.symlink(self.client.readlink(source), target)
+        elif stat.S_ISDIR(status.st_mode):
+            self.makedirs(target, exist_ok=True)
+            for name in self.client.listdir(source):
+                copied += self._copy_tree(posixpath.join(source, name), posixpath.join(target, name))
+            self.client.chmod(target, status.st_mode)
+        else:
+            self._replace_with_copy(source, target, status.st_mode)
+        return [*copied, source]
+
+    def _replace_with_copy(self, source: str, target: str, mode: int) -> None:
+        with self.client.open(source) as original:
+            draft = _Draft(self.client, target, "wb")
+            try:
+                self.client.chmod(draft.name, mode & 0o777)
+                _copy(original, draft)
+                self.client.chmod(draft.name, mode)
+                draft.commit()
+            except BaseException:
+                with suppress(OSError):
+                    draft.discard()
+                raise
 
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
         if self.isdir(path1):
@@ -184,9 +208,7 @@ class CatenaFileSystem(AbstractFileSystem):
             if (existing := self._status(path2)) and existing.st_ino == source.stat().st_ino:
                 raise shutil.SameFileError(f"{path1} and {path2} are the same file")
             with self.open(path2, "wb") as target:
-                buffer = memoryview(bytearray(min(source.size + 1, _COPY_BYTES)))
-                while length := source.readinto(buffer):
-                    target.write(buffer[:length])
+                _copy(source, target)
 
     def symlink(self, target: Path, path: Path) -> None:
         self.client.symlink(target, path)
@@ -206,8 +228,7 @@ class CatenaFileSystem(AbstractFileSystem):
 
     def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         with self.client.open(path) as file:
-            offset, length = _range_in(file, start, end)
-            return file.pread(length, offset)
+            return _read_slice(file, start, end)
 
     def cat_ranges(
         self,
@@ -226,9 +247,7 @@ class CatenaFileSystem(AbstractFileSystem):
         try:
             files.update((path, self.client.open(path)) for path in set(paths))
             wanted = zip(map(files.__getitem__, paths), starts, ends, strict=True)
-            return self.client.read_ranges(
-                (file, *_range_in(file, start, end)) for file, start, end in wanted
-            )
+            return self._read_slices(list(wanted))
         except OSError:
             if on_error != "return":
                 raise
@@ -236,6 +255,18 @@ class CatenaFileSystem(AbstractFileSystem):
         finally:
             for file in files.values():
                 file.close()
+
+    def _read_slices(self, slices: list[tuple[File, int | None, int | None]]) -> list[bytes]:
+        """One batch. A slice whose file changes its size meanwhile is read again alone."""
+        sizes = {file: file.size for file in {file for file, _, _ in slices}}
+        guesses = [(file, *_guess_range(start, end, sizes[file])) for file, start, end in slices]
+        answers = []
+        for (file, start, end), (_, offset, length), data in zip(
+            slices, guesses, self.client.read_ranges(guesses), strict=True
+        ):
+            answer = _slice_of(data, offset, length, start, end)
+            answers.append(_read_slice(file, start, end) if answer is None else answer)
+        return answers
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> File:
         if "r" in mode:
@@ -294,7 +325,38 @@ def _inside(directory: Path, source: Path) -> str:
     return posixpath.join(plain(directory), posixpath.basename(plain(source)))
 
 
-def _range_in(file: File, start: int | None, end: int | None) -> tuple[int, int]:
-    """The offset and length of `contents[start:end]`."""
-    start, end, _ = slice(start, end).indices(file.size)
-    return start, max(end - start, 0)
+def _copy(source: File, target: File) -> None:
+    buffer = memoryview(bytearray(min(source.size + 1, _COPY_BYTES)))
+    while length := source.readinto(buffer):
+        target.write(buffer[:length])
+
+
+def _counts_from_end(start: int | None, end: int | None) -> bool:
+    return min(start or 0, end or 0) < 0
+
+
+def _guess_range(start: int | None, end: int | None, size: int) -> tuple[int, int]:
+    """An offset and a length that settle `contents[start:end]`, unless the file's size changes."""
+    offset = max(size + start, 0) if start and start < 0 else start or 0
+    length = max(size - offset, 0) + MARGIN_BYTES
+    if end is not None and not _counts_from_end(start, end):
+        length = min(length, max(end - offset, 0))
+    return offset, length
+
+
+def _slice_of(data: bytes, offset: int, length: int, start: int | None, end: int | None) -> bytes | None:
+    """`contents[start:end]`, from what one read has returned. None if that read does not settle it."""
+    reached_end = len(data) < length
+    if not _counts_from_end(start, end):
+        return data if reached_end or end is not None and offset + length >= end else None
+    first, last, _ = slice(start, end).indices(offset + len(data))
+    return data[first - offset : max(last - offset, 0)] if reached_end and first >= offset else None
+
+
+def _read_slice(file: File, start: int | None, end: int | None) -> bytes:
+    """`contents[start:end]`, of contents that the file really had."""
+    while True:
+        offset, _ = _guess_range(start, end, file.size)
+        length = sys.maxsize if end is None or _counts_from_end(start, end) else max(end - offset, 0)
+        if (answer := _slice_of(file.pread(length, offset), offset, length, start, end)) is not None:
+            return answer

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use catena_client::{AttributeChanges, InodeId, Result};
+use catena_types::Buffer;
 use pyo3::prelude::*;
 
 use crate::backend::Backend;
@@ -28,6 +29,11 @@ impl Handle {
     #[getter]
     fn inode(&self) -> u64 {
         self.inode.0
+    }
+
+    #[getter]
+    fn is_proxied(&self) -> bool {
+        matches!(*self.backend, Backend::Proxy(_))
     }
 
     /// Returns the number of bytes, which is all of them.
@@ -59,8 +65,7 @@ impl Handle {
     }
 
     fn sync(&self, python: Python<'_>) -> PyResult<()> {
-        // A process that reads through the proxy has written nothing.
-        call(python, &self.path, || self.backend.client().map_or(Ok(()), |client| client.fsync(self.handle)))
+        call(python, &self.path, || self.backend.client()?.fsync(self.handle))
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -82,6 +87,14 @@ impl Handle {
     pub fn read(&self, offset: u64, into: &mut [u8], is_in_large_batch: bool) -> Result<usize> {
         match &*self.backend {
             Backend::Proxy(proxy) if is_in_large_batch => proxy.read_non_temporal(self.handle, offset, into),
+            // Buffered writes are copied out while the file is locked, and `into` may be a mapping of this very file. Its
+            // page fault would then wait for a recall that needs the lock.
+            Backend::Own(client) if client.is_open_for_writing(self.inode) => {
+                let mut copy = Buffer::new(into.len());
+                let filled = client.read(self.handle, offset, &mut copy)?;
+                into[..filled].copy_from_slice(&copy[..filled]);
+                Ok(filled)
+            }
             backend => backend.reader().read(self.handle, offset, into),
         }
     }

@@ -32,6 +32,7 @@ mod _native {
     #[pymodule_init]
     fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {
         crate::process::watch_for_fork();
+        crate::process::watch_for_finalisation(python);
         // Its imports would fail if their first use were a finaliser's, at exit.
         crate::call::raises_keyboard_interrupt(python).map(drop)
     }

@@ -120,6 +120,12 @@ pub fn watch_for_fork() {
     unsafe { libc::pthread_atfork(None, None, Some(after_fork)) };
 }
 
+/// After an uncaught `KeyboardInterrupt`, Python finalises and then kills itself, so the C library's handlers never run.
+pub fn watch_for_finalisation(_: Python<'_>) {
+    // SAFETY: this thread has the interpreter's lock, and the library is never unloaded.
+    unsafe { pyo3::ffi::Py_AtExit(Some(at_exit)) };
+}
+
 /// Runs before any Python code does, and so before any finaliser.
 extern "C" fn after_fork() {
     INHERITED.store(true, Ordering::Relaxed);
@@ -187,5 +193,10 @@ fn close_all(limit: Duration) {
         connection.close_in_background(running.clone());
     }
     drop(running);
-    let _ = all_done.recv_timeout(limit);
+    if all_done.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
+        let _ = writeln!(
+            std::io::stderr(),
+            "catena: writes that were never synced may be lost: the cluster did not answer in {limit:?}"
+        );
+    }
 }

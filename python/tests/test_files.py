@@ -254,3 +254,91 @@ def test_a_wrong_setting_says_what_to_do(lab, monkeypatch, tmp_path):
     monkeypatch.delenv("CATENA_MANAGERS")
     with pytest.raises(ValueError, match="CATENA_MANAGERS"):
         catena.Client()
+
+
+def test_threads_that_iterate_over_one_file_get_each_line_once(client, home, mounted):
+    lines = [b"%d %s\n" % (number, b"-" * (number % 70)) for number in range(150_000)]
+    (mounted[0] / "f").write_bytes(b"".join(lines))
+    with client.open(f"{home}/f") as file, ThreadPoolExecutor(4) as pool:
+        taken = list(pool.map(list, [file] * 4))
+    assert sorted(line for share in taken for line in share) == sorted(lines)
+
+
+@pytest.mark.parametrize("grown", [b"step 100", b"step 100" * 99_999], ids=["a little", "much"])
+def test_a_file_that_grows_after_its_size_was_asked_for_is_read_whole(fs, home, mounted, monkeypatch, grown):
+    path, real_stat = f"{home}/latest", catena.File.stat
+
+    def stat_and_grow(file):
+        status = real_stat(file)
+        (mounted[0] / "latest").write_bytes(grown)
+        return status
+
+    monkeypatch.setattr(catena.File, "stat", stat_and_grow)
+    for read, part in [
+        (lambda: fs.open(path).read(), slice(None)),
+        (lambda: fs.cat_file(path), slice(None)),
+        (lambda: fs.cat_file(path, 2, 50_000), slice(2, 50_000)),
+        (lambda: fs.cat_file(path, -3), slice(-3, None)),
+        (lambda: fs.cat_ranges([path], 0, None)[0], slice(None)),
+        (lambda: fs.cat_ranges([path], 2, 50_000)[0], slice(2, 50_000)),
+        (lambda: fs.cat_ranges([path], -5, -1)[0], slice(-5, -1)),
+    ]:
+        (mounted[0] / "latest").write_bytes(b"step 99")
+        assert read() in (b"step 99"[part], grown[part])
+
+
+@pytest.mark.parametrize(
+    "call, expected",
+    [
+        ("file.append(memoryview(mapping)[:5000])", lambda data: b"new" + data[3:] + b"new" + data[3:5000]),
+        (
+            "file.pread_into(memoryview(mapping)[65536:65539], 0); mapping.flush()",
+            lambda data: b"new" + data[3:65536] + b"new" + data[65539:],
+        ),
+    ],
+    ids=["write", "read"],
+)
+def test_a_buffer_may_be_a_mapping_of_the_same_file(home, mounted, call, expected):
+    (mounted[1] / "f").write_bytes(data := noise(MIB))
+    program = f"""
+        import mmap
+        with open(sys.argv[2], "r+b") as mounted, client.open(path, "r+b") as file:
+            mapping = mmap.mmap(mounted.fileno(), 0)
+            file.write(b"new")
+            {call}
+    """
+    with interpreter(program, f"{home}/f", mounted[0] / "f") as process:
+        try:
+            assert process.wait(60) == 0
+        finally:
+            process.kill()
+    assert (mounted[1] / "f").read_bytes() == expected(data)
+
+
+def drop_a_write(home, mounted, then):
+    """Runs `then` in a process whose write to `path` was dropped. Returns what each `attempt` there gave."""
+    program = f"""
+        import time
+        def attempt(call, *arguments):
+            try:
+                print(call(*arguments) or 0)
+            except OSError as error:
+                print(error.errno)
+        file = client.open(path, "wb")
+        file.write(b"never synced")
+        os.kill(os.getpid(), signal.SIGSTOP)
+        attempt(file.close)
+        time.sleep(1)  # The client stops watching the file.
+        {then}
+    """
+    writer = interpreter(program, f"{home}/f")
+    os.waitpid(writer.pid, os.WUNTRACED)
+    assert (mounted[0] / "f").read_bytes() == b""
+    writer.send_signal(signal.SIGCONT)
+    closing, *others = map(int, writer.communicate(timeout=60)[0].split())
+    assert closing == errno.EIO
+    return others
+
+
+def test_closing_a_client_reports_writes_that_were_dropped_earlier(home, mounted):
+    assert drop_a_write(home, mounted, "attempt(client.close)") == [errno.EIO]

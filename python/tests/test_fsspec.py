@@ -3,11 +3,14 @@
 import gzip
 import pickle
 import shutil
+from contextlib import suppress
 
 import fsspec
 import pytest
 from fsspec.tests import abstract
 from support import MIB, interpreter, noise
+
+import catena
 
 
 class Fixtures(abstract.AbstractFixtures):
@@ -136,3 +139,32 @@ def test_a_transaction_shows_its_files_only_when_it_commits(fs, home):
         raise ZeroDivisionError
     assert fs.cat(f"{home}/*") == {f"{home}/f": b"first"}
     assert fs.ls(home) == [f"{home}/f"]
+
+
+def test_a_move_between_volumes_outlasts_a_transaction_that_fails(fs, home):
+    source, target = f"{home}/new", f"/volume-1{home}/latest"
+    fs.pipe({source: b"new", target: b"old"})
+    with pytest.raises(ZeroDivisionError), fs.transaction:
+        fs.mv(source, target)
+        raise ZeroDivisionError
+    assert fs.ls(home) == [] and fs.cat(f"/volume-1{home}/*") == {target: b"new"}
+
+
+def test_a_move_between_volumes_removes_only_what_it_has_copied(fs, home, mounted, monkeypatch):
+    fs.pipe(f"{home}/a/first", b"1")
+    real_chmod = fs.client.chmod
+
+    def chmod_and_add_a_file(path, mode):
+        real_chmod(path, mode)
+        (mounted[0] / "a/second").write_bytes(b"2")
+
+    monkeypatch.setattr(fs.client, "chmod", chmod_and_add_a_file)
+    with suppress(OSError):
+        fs.mv(f"{home}/a", f"/volume-1{home}")
+    assert fs.cat(f"/volume-1{home}/first") == b"1" and fs.cat(f"{home}/a/second") == b"2"
+
+
+def test_a_file_system_takes_every_setting_of_a_client(lab):
+    settings = {"encrypt_bulk": True, "write_behind_mib": 33, "read_ahead_mib": 2, "cache_mib": 3}
+    settings |= {"wait_seconds": 4, "read_proxy": False}
+    assert fsspec.filesystem("catena", **settings).client._settings == catena.Client(**settings)._settings

@@ -128,6 +128,12 @@ ENDINGS = {
     "finaliser": ("import io; text = io.TextIOWrapper(file); text.write('!')", 0),
     "os._exit": ("file.write(b'!'); os._exit(4)", 4),
     "SIGTERM": ("file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()", -signal.SIGTERM),
+    "Ctrl-C": (
+        "import threading; file.write(b'!')\n"
+        "threading.Thread(target=lambda kept=file: threading.Event().wait(), daemon=True).start()\n"
+        "sys.stderr = None; raise KeyboardInterrupt",
+        -signal.SIGINT,
+    ),
     "worker": (IN_A_WORKER + "context.Process(target=work, args=[0]).start()", 0),
     "terminated pool": (IN_A_WORKER + "with context.Pool(1) as pool: pool.map(work, [0])", 0),
     "child that returns": (
@@ -146,6 +152,24 @@ def test_a_process_that_ends_saves_its_writes_and_hands_back_its_leases(home, mo
     assert (mounted[0] / "f").read_bytes() == b"unsynced!"
     (mounted[0] / "f").write_bytes(b"")
     assert time.monotonic() - began < LEASE_SECONDS, "the lease was waited out"
+
+
+def test_every_write_that_returns_while_sigterm_is_handled_is_saved(home, mounted):
+    program = """
+        import itertools
+        files = [client.open(f"{path}-{number}", "ab") for number in range(6)]
+        for count in itertools.count():
+            files[count % 6].write(b"%d\\n" % count)
+            os.write(1, b"%d\\n" % count)
+    """
+    for attempt in range(3):
+        process = interpreter(program, f"{home}/{attempt}")
+        returned = [process.stdout.readline() for _ in range(100)]
+        process.terminate()
+        returned += process.stdout.readlines()
+        assert process.wait(60) == -signal.SIGTERM
+        saved = "".join(path.read_text() for path in mounted[0].glob(f"{attempt}-*"))
+        assert set(returned) <= set(saved.splitlines(keepends=True))
 
 
 def test_a_programs_own_handler_for_sigterm_is_left_alone(home, mounted):

@@ -3,10 +3,13 @@
 import errno
 import json
 import os
+import select
+import shutil
 import signal
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 
 import pytest
@@ -128,3 +131,41 @@ def test_a_proxy_that_reaches_no_cluster_says_why_and_ends(lab):
             return probe.connect_ex(str(_proxy._socket_path(client._settings))) == errno.ECONNREFUSED
 
     eventually(is_gone)
+
+
+def test_a_sync_through_the_proxy_covers_the_writes_of_its_process(home, mounted):
+    (mounted[0] / "f").write_bytes(b"old,")
+    program = """
+        client = catena.Client(read_proxy=True)
+        reader, writer = client.open(path), client.open(path, "ab")
+        writer.write(b"new")
+        reader.fsync()
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    assert interpreter(program, f"{home}/f").wait(60) == -signal.SIGKILL
+    assert (mounted[0] / "f").read_bytes() == b"old,new"
+
+
+@pytest.mark.parametrize("is_blocked", [False, True], ids=["removed", "replaced by a file"])
+def test_reads_go_on_after_a_cleaner_has_removed_the_proxys_directory(
+    home, mounted, monkeypatch, request, is_blocked
+):
+    temporary = tempfile.TemporaryDirectory()
+    request.addfinalizer(temporary.cleanup)
+    monkeypatch.setattr(tempfile, "tempdir", temporary.name)
+    (mounted[0] / "f").write_bytes(data := noise(MIB))
+    with catena.Client(read_proxy=True) as client, client.open(f"{home}/f") as file:
+        others = [client.open(f"{home}/f") for _ in range(3)]
+        proxy, directory = proxy_process(client), _proxy._socket_path(client._settings).parent
+        shutil.rmtree(directory)
+        if is_blocked:
+            directory.touch()
+        ended = os.pidfd_open(proxy)
+        os.kill(proxy, signal.SIGTERM)
+        assert select.select([ended], [], [], 60)[0]
+        os.close(ended)
+        assert client.stat(f"{home}/f").st_size == others[0].size == MIB
+        assert client.read_ranges([(others[1], 5, 9)]) == [data[5:14]] and file.read() == data
+        assert file._handle().is_proxied != is_blocked
+        for other in others:
+            other.close()

@@ -2,12 +2,12 @@
 //! running.
 
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use catena_types::InodeId;
@@ -150,6 +150,7 @@ impl ProxyClient {
 
     /// Of the processes that find no proxy, the first to get the lock starts one. The rest queue at its listener.
     fn start_proxy(&self) -> io::Result<UnixStream> {
+        self.socket.parent().map_or(Ok(()), ensure_private_directory)?;
         let lock = File::options()
             .append(true)
             .create(true)
@@ -248,6 +249,17 @@ impl Reader for ProxyClient {
     fn release(&self, handle: Handle) -> Result<()> {
         let file = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
         self.call(&Request::Release(file), |_, _| Ok(()))
+    }
+}
+
+/// A cleaner of `/tmp` may have removed the directory, and another user may have made it again.
+fn ensure_private_directory(directory: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let found = directory.symlink_metadata()?;
+    if found.is_dir() && found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o022 == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::new(ErrorKind::PermissionDenied, "another user could replace the socket"))
     }
 }
 
