@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-confined test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
+.PHONY: build harnesses package test test-slow test-confined test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
 
 build:
 	@scripts/provide compiler
@@ -21,6 +21,11 @@ harnesses:
 test:
 	@scripts/provide compiler linters cargo-deny fuse etcd nftables conformance
 	@scripts/test
+
+# What CI runs after `make test`: test-confined, test-python and test-regressions. Needs root.
+test-slow: harnesses
+	@scripts/provide linters fuse etcd nftables python
+	@scripts/test-slow
 
 # The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.
 test-confined: harnesses
