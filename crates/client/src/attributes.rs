@@ -8,6 +8,7 @@ use catena_types::InodeId;
 use catena_wire::meta::{self, AfterCommit, Kind, Operation, Reply, SetTime, Timestamp, Want, XattrMode};
 
 use crate::client::Core;
+use crate::handle::table::OpenFile;
 use crate::inode::{Inode, State};
 use crate::{Client, Error, Handle, Result};
 
@@ -175,11 +176,11 @@ impl Client {
         handle: Option<Handle>,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
-        if let Some(handle) = handle.filter(|_| changes.size.is_some()) {
-            self.core.handles.get(handle)?.check_may_resize()?;
-        }
+        let file =
+            handle.filter(|_| changes.size.is_some()).map(|it| self.core.handles.get(it)).transpose()?;
+        file.iter().try_for_each(|file| file.check_may_resize())?;
         let inode = self.core.inode(inode)?;
-        Ok(Attributes::new(inode.id, &self.core.change_attributes(&inode, changes.into())?))
+        Ok(Attributes::new(inode.id, &self.core.change_attributes(&inode, file.as_deref(), changes.into())?))
     }
 
     pub fn getxattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
@@ -249,12 +250,22 @@ impl Core {
         }
     }
 
+    /// A change of size fails, and changes nothing, if `file` fails meanwhile, or if the inode or a lock on it goes to
+    /// another host.
     pub fn change_attributes(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
+        file: Option<&OpenFile>,
         changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
         let mut state = inode.state.lock();
+        let errors_at_start = state.errors.counts();
+        let check = |state: &State| match file {
+            Some(file) => file.check_writes(state),
+            None if changes.size.is_some() => state.errors.check_reads_since(&errors_at_start),
+            None => Ok(()),
+        };
+        check(&state)?;
         if self.grow_as_owner(inode, &mut state, &changes)? {
             drop(state);
             return self.status(inode);
@@ -267,8 +278,9 @@ impl Core {
         let errors = state.errors.counts();
         drop(state);
         releases.extend(self.release_early(inode, true, false));
+        let operation = Operation::SetAttributes { inode: inode.id, changes };
         let (reply, ticket) =
-            inode.session.call_releasing(releases, Operation::SetAttributes { inode: inode.id, changes })?;
+            inode.session.call_checking(releases, operation, || check(&inode.state.lock()))?;
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
         self.apply_info(inode, &mut state, &info, ticket.sent);

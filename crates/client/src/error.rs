@@ -68,6 +68,14 @@ impl Error {
         self
     }
 
+    /// Turns `EINTR`, which says that nothing has changed, into `EIO`.
+    pub(crate) fn after_partial_change(self) -> Self {
+        if self.is_errno(Errno::INTR) {
+            return Self::io("the call was interrupted, and some or all of it may have taken effect");
+        }
+        self
+    }
+
     pub(crate) fn unexpected_reply() -> Self {
         Self::io("the meta server's reply does not fit the request; check that versions match")
     }

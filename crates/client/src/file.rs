@@ -174,7 +174,7 @@ impl Core {
         }
         if options.truncate {
             let changes = meta::AttributeChanges { size: Some(0), ..Default::default() };
-            Guard::unlocked(state, || self.change_attributes(inode, changes))?;
+            Guard::unlocked(state, || self.change_attributes(inode, None, changes))?;
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
-use crate::handle::errors::FileErrors;
+use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
@@ -56,6 +56,11 @@ impl Inode {
             state: Mutex::new(State::new(id, invalidator, recovery)),
             changed: Condvar::new(),
         }
+    }
+
+    /// Locks the state, and fails if the handles that were open at `earlier` have failed since.
+    pub fn check_writes_since(&self, earlier: &ErrorCounts) -> Result<()> {
+        self.state.lock().errors.check_writes_since(earlier)
     }
 
     pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {

@@ -17,8 +17,9 @@ thread_local! {
     static CURRENT: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
-/// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`. A change that may already be on its
-/// way to meta is never interrupted; a write or an append to a shared file may be, and may still land.
+/// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`, or `EIO` if some of it may have taken
+/// effect. Once a change has been sent, the call returns only when meta has made sure that it cannot overtake a later
+/// call.
 #[derive(Clone, Debug, Default)]
 pub struct Interrupt(Arc<AtomicBool>);
 

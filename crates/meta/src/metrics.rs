@@ -52,7 +52,9 @@ impl Metrics {
         use Operation::*;
         let Request::Call(call) = request else { return None };
         let kind = match call.operation {
-            Lock { .. } | TestLock { .. } | Release | ReportSize { .. } | Leave => return None,
+            Lock { .. } | TestLock { .. } | Release | ReportSize { .. } | AwaitFence { .. } | Leave => {
+                return None;
+            }
             Lookup { .. }
             | LookupWithPrefetch { .. }
             | Acquire { .. }

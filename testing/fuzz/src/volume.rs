@@ -263,6 +263,7 @@ impl Rig<'_> {
             oldest_in_flight: 0,
             releases,
             operation,
+            withdraw: false,
         };
         self.post(Some(client), Request::Call(call));
     }

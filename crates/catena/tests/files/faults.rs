@@ -367,7 +367,7 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     store(&client, "again", &pattern(2, 8 * CHUNK));
 }
 
-const WHOLE_FILE: Lock =
+pub const WHOLE_FILE: Lock =
     Lock { family: LockFamily::Flock, kind: LockKind::Write, owner: 7, pid: 1, start: 0, end: u64::MAX };
 
 #[test]

@@ -32,6 +32,7 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
         oldest_in_flight: 0,
         releases: vec![],
         operation,
+        withdraw: false,
     };
     let Reply::InodeInfo(node) = ask(Request::Call(call)) else { panic!("no node") };
     let (_, layout) = node.grant.unwrap();

@@ -151,6 +151,7 @@ impl Session {
             oldest_in_flight: 0,
             releases: vec![],
             operation,
+            withdraw: false,
         }))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A [`keep_alive`] thread finds the leader, joins it and renews the lease. A call goes to whichever server last
 //! answered that thread, and keeps one sequence number until it is answered. So a failover only delays a call, and a
-//! retried call takes effect once.
+//! retried call takes effect once. A change that has been sent is never simply abandoned, since it could then overtake
+//! later calls: it is finished or [withdrawn](Call::withdraw).
 
 pub(crate) mod connect;
 mod discovery;
@@ -21,6 +22,7 @@ use catena_wire::{Caller, runtime};
 pub(crate) use identity::Identity;
 pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 pub(crate) use table::SessionTable;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -169,6 +171,7 @@ impl Session {
                 oldest_in_flight: oldest_in_flight.min(sequence),
                 releases: Vec::new(),
                 operation: Operation::Leave,
+                withdraw: false,
             };
             let _ = caller.call_blocking(&Request::Call(call), LEAVE_TIMEOUT);
         }
@@ -186,16 +189,28 @@ impl Session {
     }
 
     pub fn call_releasing(&self, releases: Vec<Release>, operation: Operation) -> Result<(Reply, Ticket)> {
-        let ticket = self.ticket();
-        Ok((self.call_until(&ticket, releases, operation, |_| true)?, ticket))
+        self.call_checking(releases, operation, || Ok(()))
     }
 
-    /// Repeats the call until `accept` accepts a reply.
+    /// For a change that must not take effect once `check` fails, as it does when the file or its lock has gone to
+    /// another host. `check` runs before every attempt, and after any rejoin has recorded what was lost.
+    pub fn call_checking(
+        &self,
+        releases: Vec<Release>,
+        operation: Operation,
+        check: impl Fn() -> Result<()>,
+    ) -> Result<(Reply, Ticket)> {
+        let ticket = self.ticket();
+        Ok((self.call_until(&ticket, releases, operation, check, |_| true)?, ticket))
+    }
+
+    /// As [`Self::call_checking`], and repeats the call until `accept` accepts a reply.
     pub fn call_until(
         &self,
         ticket: &Ticket,
         releases: Vec<Release>,
         operation: Operation,
+        check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
         let (client, joined) = Default::default();
@@ -206,8 +221,9 @@ impl Session {
             oldest_in_flight: 0,
             releases,
             operation,
+            withdraw: false,
         };
-        runtime().block_on(self.deliver(call, accept))
+        runtime().block_on(self.deliver(call, check, accept))
     }
 
     /// Asks the leader something that needs no session.
@@ -238,28 +254,52 @@ impl Session {
         Ticket { calls: self.calls.clone(), sequence, sent: Moment::now() }
     }
 
-    async fn deliver(&self, mut call: Call, accept: impl Fn(&Reply) -> bool) -> Result<Reply> {
-        let changes_nothing = changes_nothing(&call.operation);
-        // An append may wait for as long as a chain is down, and abandoning it leaves no client state half changed.
-        let may_abandon = changes_nothing || call.operation.record().is_some();
+    async fn deliver(
+        &self,
+        mut call: Call,
+        check: impl Fn() -> Result<()>,
+        accept: impl Fn(&Reply) -> bool,
+    ) -> Result<Reply> {
+        let (changes_nothing, may_interrupt) =
+            (changes_nothing(&call.operation), may_interrupt(&call.operation));
         let mut links = self.link.subscribe();
-        let mut in_doubt = false;
+        let (mut in_doubt, mut withdrawn_for) = (false, None);
         loop {
-            let joined = await_leader(&mut links, may_abandon || !in_doubt).await?;
+            let joined = await_leader(&mut links, !in_doubt).await?;
             if in_doubt && joined.client != call.client {
                 return Err(meta::Error::SessionEnded.into());
             }
             (call.client, call.join_serial, call.oldest_in_flight) =
                 (joined.client, joined.serial, self.oldest_in_flight());
-            in_doubt = !changes_nothing;
-            if let Some(response) =
-                attempt(&joined, &Request::Call(call.clone()), &mut links, may_abandon).await?
-                && response.as_ref().map_or(true, &accept)
-            {
-                return Ok(response?);
+            // Meta refuses this copy if the session loses anything after the check, because the join serial changes.
+            match check() {
+                Err(error) if !in_doubt => return Err(error),
+                checked => withdrawn_for = withdrawn_for.or(checked.err()),
+            }
+            (in_doubt, call.withdraw) = (!changes_nothing, withdrawn_for.is_some());
+            let interruptible = may_interrupt && !call.withdraw;
+            match attempt(&joined, &Request::Call(call.clone()), &mut links, interruptible).await {
+                Err(error) if in_doubt && error.is_errno(Errno::INTR) => withdrawn_for = Some(error),
+                Err(error) => return Err(error),
+                Ok(Some(Err(meta::Error::Withdrawn))) => {
+                    return Err(withdrawn_for.unwrap_or_else(Error::unexpected_reply));
+                }
+                Ok(Some(response)) if response.as_ref().map_or(true, &accept) => return Ok(response?),
+                Ok(_) => {}
             }
         }
     }
+}
+
+/// The changes among these may wait for as long as a chain is down, and withdrawing one leaves no client state half
+/// changed.
+fn may_interrupt(operation: &Operation) -> bool {
+    use Operation::*;
+    changes_nothing(operation)
+        || matches!(
+            operation,
+            Append { .. } | OrderAppend { .. } | OrderDirectAppend { .. } | SetAttributes { .. }
+        )
 }
 
 fn changes_nothing(operation: &Operation) -> bool {
@@ -278,6 +318,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | ListXattrs { .. }
             | TestLock { .. }
             | AwaitAppends { .. }
+            | AwaitFence { .. }
     )
 }
 

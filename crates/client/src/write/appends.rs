@@ -48,11 +48,11 @@ impl Core {
         // The record must not land if one of this writer's earlier records is lost.
         let errors = state.errors.counts();
         self.await_appends(inode, state)?;
-        state.errors.check_writes_since(&errors)?;
         let append = || {
-            inode.session.call(Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) })
+            let operation = Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) };
+            inode.session.call_checking(Vec::new(), operation, || inode.check_writes_since(&errors))
         };
-        match Guard::unlocked(state, append)? {
+        match Guard::unlocked(state, append)?.0 {
             Reply::Appended { offset } => Ok(offset),
             _ => Err(Error::unexpected_reply()),
         }
@@ -65,7 +65,7 @@ impl Core {
         bytes: &[u8],
         credit: Arc<Credit>,
     ) -> Result<()> {
-        let oldest = state.pending_appends.oldest();
+        let (oldest, errors) = (state.pending_appends.oldest(), state.errors.counts());
         Guard::unlocked(state, || {
             let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
             let record = Record { bytes: bytes.clone(), is_direct: false, ticket, _credit: Some(credit) };
@@ -74,7 +74,8 @@ impl Core {
                 _ => true,
             };
             let operation = Operation::OrderAppend { inode: inode.id, bytes, oldest_pending: oldest };
-            inode.session.call_until(&record.ticket, Vec::new(), operation, add_pending).map(drop)
+            let check = || inode.check_writes_since(&errors);
+            inode.session.call_until(&record.ticket, Vec::new(), operation, check, add_pending).map(drop)
         })
     }
 

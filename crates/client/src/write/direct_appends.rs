@@ -6,7 +6,8 @@
 //! again. The thread holds no lease: a fence stops a late write.
 //!
 //! Other hosts' appends wait for an ordered record. So the thread also makes the call that orders the record, and
-//! finishes even if its caller is interrupted.
+//! once it is ordered finishes even if its caller is interrupted. An interrupted caller returns only when the record
+//! has been ordered or never will be.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -15,15 +16,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
 use catena_wire::meta::{Operation, Placement, PlacementOutcome, Reply, Serial};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::pending_appends::Record;
 use super::shared::in_parallel;
 use crate::budget::Credit;
 use crate::client::Core;
+use crate::handle::errors::ErrorCounts;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces};
-use crate::{Error, Result, interrupt};
+use crate::{Error, Interrupt, Result, interrupt};
 
 /// Shorter records go through meta, which writes them in batches.
 pub(super) const MIN_DIRECT_BYTES: usize = 512 << 10;
@@ -43,6 +46,12 @@ struct DirectAppend {
     record: Record,
     /// The file's oldest pending record on this host when the call began.
     oldest: Option<Serial>,
+    /// The file's errors when the call began.
+    errors: ErrorCounts,
+    /// The caller's.
+    interrupt: Interrupt,
+    /// Locked for the length of the call that orders the record.
+    is_ordered: Arc<Mutex<bool>>,
     /// Gets `None` if the caller may return early, and then the record's offset once it is durable.
     progress: SyncSender<Result<Option<u64>>>,
 }
@@ -59,17 +68,26 @@ impl Core {
         let errors = state.errors.counts();
         let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
-        // The record must not land if one of this writer's earlier records has been lost meanwhile.
-        state.errors.check_writes_since(&errors)?;
         let (oldest, may_return_early) =
             (state.pending_appends.oldest(), may_return_early && credit.is_some());
         let outcome = Guard::unlocked(state, || {
             let ticket = Arc::new(inode.session.ticket());
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
             let (progress, updates) = mpsc::sync_channel(2);
-            let append = DirectAppend { core: self.clone(), inode: inode.clone(), record, oldest, progress };
+            let is_ordered = Arc::<Mutex<bool>>::default();
+            let append = DirectAppend {
+                core: self.clone(),
+                inode: inode.clone(),
+                record,
+                oldest,
+                errors,
+                interrupt: interrupt::current(),
+                is_ordered: is_ordered.clone(),
+                progress,
+            };
             self.writes.appenders.run(move || append.run());
             await_record(&updates, may_return_early)
+                .map_err(|error| if *is_ordered.lock() { error.after_partial_change() } else { error })
         });
         state.shared.last_used = Moment::now();
         outcome
@@ -107,7 +125,10 @@ fn await_record(updates: &Receiver<Result<Option<u64>>>, may_return_early: bool)
 impl DirectAppend {
     /// A record that is lost stays pending, so that the file's next append or sync reports the loss.
     fn run(self) {
-        let outcome = self.order().and_then(|serial| Ok((serial, self.write_until_published()?)));
+        let outcome = self
+            .interrupt
+            .guard(|| self.order())
+            .and_then(|serial| Ok((serial, self.write_until_published()?)));
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
@@ -120,7 +141,10 @@ impl DirectAppend {
     }
 
     fn order(&self) -> Result<Serial> {
-        let Self { core, inode, record, oldest, .. } = self;
+        let Self { core, inode, record, oldest, errors, .. } = self;
+        let mut is_ordered = self.is_ordered.lock();
+        // The caller may have left while this job was queued.
+        interrupt::check()?;
         let length = record.bytes.len() as u64;
         let operation = Operation::OrderDirectAppend { inode: inode.id, length, oldest_pending: *oldest };
         let add_pending = |reply: &Reply| match *reply {
@@ -129,10 +153,13 @@ impl DirectAppend {
             }
             _ => true,
         };
-        let reply = inode.session.call_until(&record.ticket, Vec::new(), operation, add_pending)?;
+        // The record must not land if one of this writer's earlier records, or its lock, has been lost meanwhile.
+        let check = || inode.check_writes_since(errors);
+        let reply = inode.session.call_until(&record.ticket, Vec::new(), operation, check, add_pending)?;
         let Reply::OrderedDirect { ordered, may_return, .. } = reply else {
             return Err(Error::unexpected_reply());
         };
+        *is_ordered = true;
         if may_return {
             let _ = self.progress.send(Ok(None));
         }

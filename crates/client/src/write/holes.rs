@@ -34,7 +34,7 @@ impl Client {
                 file.check_writes(&*file.lock_in_valid_session()?)?;
                 let changes =
                     meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
-                self.core.change_attributes(&file.inode, changes)?;
+                self.core.change_attributes(&file.inode, Some(file), changes)?;
             }
             // Zero the range after growing the file, or an append could land in the range and stay there.
             if !action.is_empty() {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Refusal};
-use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Reply};
+use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
 
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
@@ -35,7 +35,7 @@ impl Core {
         bytes: &[u8],
         progress: &mut Progress,
     ) -> Result<()> {
-        pinning_mode(inode, state, |state, epoch| {
+        fencing_failure(inode, state, |state, epoch| {
             let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
             self.write_through(inode, state, (epoch, extends), offset, bytes, progress)
         })
@@ -49,7 +49,7 @@ impl Core {
         offset: u64,
         bytes: &[u8],
     ) -> Result<bool> {
-        pinning_mode(inode, state, |state, epoch| {
+        fencing_failure(inode, state, |state, epoch| {
             let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
             if extends {
                 self.write_through(inode, state, (epoch, extends), offset, bytes, &mut Progress::default())?;
@@ -83,13 +83,14 @@ impl Core {
                     .map(|(work, _)| work.0.index),
             );
         }
-        if let Some(error) = outcomes.into_iter().find_map(Result::err) {
-            // A fenced chain rejects this lease's writes for good. After any other error the write may still land.
+        // A fenced chain rejects this lease's writes for good. After any other error the write may still land.
+        let errors = outcomes.into_iter().filter_map(Result::err);
+        if let Some(error) = errors.min_by_key(|error| error.is_refusal(&Refusal::Fenced)) {
             let is_fenced = error.is_refusal(&Refusal::Fenced);
             if !is_fenced || extends {
                 self.abandon_sharing(inode, state);
             }
-            return Err(if is_fenced { meta::Error::Recalled.into() } else { error });
+            return Err(if is_fenced { meta::Error::Recalled.into() } else { error.after_partial_change() });
         }
         if !extends {
             state.shared.overwritten = true;
@@ -155,6 +156,23 @@ pub(super) fn pinning_mode<T>(
     state.shared_writers -= 1;
     state.shared.last_used = Moment::now();
     inode.changed.notify_all();
+    outcome
+}
+
+/// As [`pinning_mode`], for a write. If it fails and may still land, this returns only once it cannot overtake a later
+/// call. The caller's locks, on this file or any other, may pass on as soon as it has returned.
+fn fencing_failure<T>(
+    inode: &Inode,
+    state: &mut Guard<'_>,
+    write: impl FnOnce(&mut Guard<'_>, Epoch) -> Result<T>,
+) -> Result<T> {
+    let outcome = pinning_mode(inode, state, write);
+    if state.shared.in_doubt && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled)) {
+        let releases = vec![Release { abandon: true, ..state.release(inode.id) }];
+        let call = || inode.session.call_releasing(releases, Operation::AwaitFence { inode: inode.id });
+        // This fails only if the client has stopped, or if meta is older. The mode's release then has the file fenced.
+        let _ = Guard::unlocked(state, || interrupt::shielded(call));
+    }
     outcome
 }
 

@@ -68,7 +68,7 @@ pub(super) struct Record {
     sequence: u64,
     serial: Serial,
     bytes: Bytes,
-    /// The append may have returned to the application already.
+    /// The append may have returned to the application already, or its caller may be gone.
     is_acknowledged: bool,
     /// Set, and `bytes` empty, if its writer writes it.
     direct_length: Option<u64>,
@@ -117,6 +117,18 @@ impl Backlogs {
 
     pub fn has_records_of_others(&self, inode: InodeId, client: ClientId) -> bool {
         self.files.get(&inode).is_some_and(|backlog| backlog.records.iter().any(|it| it.client != client))
+    }
+
+    /// For a call that nobody waits for any more. Later calls then wait for its record, and cannot be overtaken by it.
+    pub fn acknowledge_call(&mut self, inode: InodeId, client: ClientId, sequence: u64) {
+        let records = self.files.get_mut(&inode).into_iter().flat_map(|backlog| &mut backlog.records);
+        records.for_each(|it| it.is_acknowledged |= (it.client, it.sequence) == (client, sequence));
+    }
+
+    /// As [`Self::acknowledge_call`], for all the calls of a session that has expired or ended.
+    pub fn acknowledge_session(&mut self, client: ClientId) {
+        let records = self.files.values_mut().flat_map(|backlog| &mut backlog.records);
+        records.for_each(|record| record.is_acknowledged |= record.client == client);
     }
 
     pub fn gate_of_order(&self, inode: InodeId) -> Gate {

@@ -21,11 +21,14 @@ const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
 
 impl Volume {
     pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
-        let Call { client, join_serial, sequence, oldest_in_flight, releases, operation } = call;
+        let Call { client, join_serial, sequence, oldest_in_flight, releases, operation, withdraw } = call;
         if let Err(error) = self.admit(client, join_serial) {
             return self.reply_when_durable(ticket, Err(error));
         }
         releases.into_iter().for_each(|release| self.release(client, release));
+        if withdraw {
+            self.withdraw(client, sequence, &operation);
+        }
         let busy = self.journal.open_bytes() > MAX_OPEN_GROUP_BYTES;
         let session = self.session(client);
         session.forget_calls_below(oldest_in_flight);
@@ -54,6 +57,21 @@ impl Volume {
                 }
             },
         }
+    }
+
+    /// Makes every copy of a call fail, unless the call has taken effect.
+    fn withdraw(&mut self, client: ClientId, sequence: u64, operation: &Operation) {
+        let error = match operation {
+            _ if self.tree.outcomes.contains_key(&(client, sequence)) => return,
+            _ if !self.session(client).backlogged.contains(&sequence) => Error::Withdrawn,
+            Operation::Append { inode, .. } | Operation::OrderAppend { inode, .. } => {
+                self.backlogs.acknowledge_call(*inode, client, sequence);
+                Error::Unfinished
+            }
+            // Other appends wait for a direct record, and only its writer can write it.
+            _ => return,
+        };
+        self.session(client).failed.entry(sequence).or_insert(error);
     }
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
@@ -225,6 +243,7 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
+            Operation::AwaitFence { inode } => return self.await_fence(*inode).map(|()| Reply::Done),
 
             Operation::Create { parent, name, inode } => {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
@@ -270,9 +289,7 @@ impl Volume {
             Operation::Publish(publication) => {
                 self.publish(client, publication).map(done).map_err(AttemptError::Fail)
             }
-            Operation::Lock { inode, lock, wait } => {
-                self.lock(client, *inode, *lock, wait.then_some(waiter.since)).map(done)
-            }
+            Operation::Lock { inode, lock, wait } => self.lock(waiter, *inode, *lock, *wait).map(done),
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.
         if outcome != (Outcome::Reserved { extends: false }) {

@@ -160,6 +160,18 @@ impl Volume {
         self.tree.inodes.get(&inode).map_or(0, |file| file.layout.runs().len())
     }
 
+    /// For a session that has just expired. Other holders of shared leases use the file without asking meta, so the
+    /// session's late writes could overwrite theirs unless it loses its lease now.
+    pub(super) fn unshare_if_used_without(&mut self, inode: InodeId, expired: ClientId) {
+        let holders = |right| self.leases.holders_of(inode, right);
+        let is_used = || {
+            holders(Right::SharedRead).chain(holders(Right::SharedWrite)).any(|it| !self.tree.is_expired(it))
+        };
+        if self.tree.writers.contains(&(inode, expired)) && is_used() {
+            self.unshare(inode);
+        }
+    }
+
     /// Recalls the shared leases. No call waits for that, so the file is not blocked.
     fn unshare(&mut self, inode: InodeId) {
         let holders = |right| self.leases.holders_of(inode, right);
@@ -269,8 +281,10 @@ impl Volume {
         {
             self.contention.record_conflict(inode, self.now.moment);
         }
-        let has_other_writers =
-            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.tree.is_expired(other));
+        let expired =
+            self.leases.holders_of(inode, Right::SharedWrite).filter(|&it| self.tree.is_expired(it));
+        Vec::from_iter(expired).into_iter().for_each(|writer| self.take_mode(inode, writer, true));
+        let has_other_writers = self.leases.holders_of(inode, Right::SharedWrite).next().is_some();
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
         let is_for_sharing = has_other_writers

@@ -1,16 +1,23 @@
 //! Advisory locks. They are durable, so a failover needs no grace period for them.
+//!
+//! No change that a holder has made can overtake the next holder's. A live client sees to that before each of its calls
+//! returns. A holder that is lost loses its write lease with its locks, and the next lock waits until nobody can use
+//! the file before it has been fenced.
 
 use std::time::Duration;
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, Lock, LockKind, Reply};
 
-use super::{Attempt, AttemptError, Volume};
+use super::waiters::Waiter;
+use super::{Attempt, AttemptError, LEASE_EXPIRES_AFTER, Volume};
 use crate::tree::{Change, HeldLock};
 
 /// How long a call waits for a lock. It then fails with `WouldBlock`, so that the client can check for
 /// signals and retry.
 pub const LOCK_WAIT: Duration = Duration::from_secs(1);
+/// How long a call that will not wait for another holder waits for a fence. It outlasts a dead host's lease.
+const MAX_FENCE_WAIT: Duration = LEASE_EXPIRES_AFTER.saturating_add(LOCK_WAIT);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
 
 impl HeldLock {
@@ -57,22 +64,22 @@ fn with_lock(locks: &[HeldLock], mut new: HeldLock) -> Vec<HeldLock> {
 }
 
 impl Volume {
-    pub(super) fn lock(
-        &mut self,
-        client: ClientId,
-        inode: InodeId,
-        lock: Lock,
-        waiting_since: Option<Moment>,
-    ) -> Attempt {
+    pub(super) fn lock(&mut self, waiter: &Waiter, inode: InodeId, lock: Lock, wait: bool) -> Attempt {
+        let (client, waited) = (waiter.client, self.now.moment - waiter.since);
         let wanted = HeldLock { client, lock };
         if self.blocker(inode, wanted)?.is_some() {
-            let may_wait = waiting_since.is_some_and(|since| self.now.moment - since < LOCK_WAIT);
+            let may_wait = wait && waited < LOCK_WAIT;
             if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
                 self.set_locks(inode, with_lock(self.tree.locks(inode), unlock));
             }
             return Err(if may_wait { AttemptError::Wait(inode) } else { Error::WouldBlock.into() });
+        }
+        if lock.kind != LockKind::Unlock {
+            let may_wait = waited < if wait { LOCK_WAIT } else { MAX_FENCE_WAIT };
+            self.await_fence(inode)
+                .map_err(|error| if may_wait { error } else { Error::WouldBlock.into() })?;
         }
         let locks = with_lock(self.tree.locks(inode), wanted);
         if locks.len() > MAX_LOCKS_PER_FILE {
@@ -108,7 +115,8 @@ impl Volume {
         Vec::from_iter(changed).into_iter().for_each(|(inode, locks)| self.set_locks(inode, locks));
     }
 
-    /// The first live lock in the way. An expired session in the way loses all its locks on the inode.
+    /// The first live lock in the way. An expired session in the way loses all its locks on the inode, and its write
+    /// lease.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
         self.tree.record(inode)?;
         if wanted.lock.first > wanted.lock.last {
@@ -116,7 +124,12 @@ impl Volume {
         }
         loop {
             match self.tree.locks(inode).iter().find(|held| held.blocks(&wanted)) {
-                Some(held) if self.tree.is_expired(held.client) => self.drop_locks(inode, held.client),
+                Some(&HeldLock { client, .. }) if self.tree.is_expired(client) => {
+                    self.drop_locks(inode, client);
+                    if self.tree.writers.contains(&(inode, client)) {
+                        self.take_mode(inode, client, true);
+                    }
+                }
                 blocker => return Ok(blocker.copied()),
             }
         }

@@ -330,6 +330,7 @@ impl Volume {
     }
 
     pub(super) fn end_session(&mut self, client: ClientId) {
+        self.backlogs.acknowledge_session(client);
         for inode in self.session(client).held.clone() {
             self.evict(inode, client);
         }
@@ -439,7 +440,9 @@ impl Volume {
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             self.edit_hold(inode, client, |hold| hold.expire());
+            self.unshare_if_used_without(inode, client);
         }
+        self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);
     }
 

@@ -72,6 +72,12 @@ impl Volume {
         self.cleanup.request_sweep(inode);
     }
 
+    /// Succeeds once no write that may still land can overtake a later call. The fence itself need not be in place,
+    /// since no lease on a suspect file is granted before it is. So this does not wait for the file's chains.
+    pub(super) fn await_fence(&mut self, inode: InodeId) -> Attempt {
+        if self.tree.taint(inode) < Taint::Suspect { Ok(()) } else { self.recall(inode, Right::MODES, None) }
+    }
+
     /// Begins a write epoch of ownership in a file that has no write epoch.
     pub(super) fn own(&mut self, inode: InodeId, client: ClientId) -> Epoch {
         assert!(!self.tree.write_epochs.contains_key(&inode), "inode {inode} is owned while it is written");

@@ -176,6 +176,12 @@ pub enum Error {
         "too many schedules: a directory may have {MAX_SCHEDULES_PER_DIRECTORY} and a volume {MAX_SCHEDULES_PER_VOLUME}"
     )]
     TooManySchedules,
+    /// The call was [withdrawn](super::Call::withdraw) in time. It has changed nothing, and never will.
+    #[error("the call was withdrawn")]
+    Withdrawn,
+    /// An append was withdrawn after it had been ordered. It comes before every later call, unless it is lost.
+    #[error("the append was cut short, and may have taken effect")]
+    Unfinished,
 }
 
 impl Error {
@@ -211,6 +217,8 @@ impl Error {
             | Self::Recalled
             | Self::NeedsOwnership
             | Self::Revoked
+            | Self::Withdrawn
+            | Self::Unfinished
             | Self::Damaged => libc::EIO,
         }
     }

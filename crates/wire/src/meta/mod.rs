@@ -28,9 +28,10 @@
 //!
 //! # Retries
 //!
-//! A [`Call`] is retried unchanged (but for `join_serial` and `oldest_in_flight`) until it gets an answer other than
-//! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
-//! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
+//! A [`Call`] is retried unchanged (but for `join_serial`, `oldest_in_flight` and `withdraw`) until it gets an answer
+//! other than `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
+//! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive. A client that
+//! stops waiting for a change must [withdraw](Call::withdraw) it, or the change could overtake later calls.
 //!
 //! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable.
 //! The client keeps the record, and counts the call as in flight, until meta reports the record durable. Meanwhile
@@ -266,6 +267,11 @@ pub struct Call {
     pub releases: Vec<Release>,
     /// What the client wants done.
     pub operation: Operation,
+    /// The client no longer wants the call, of which earlier copies may be waiting at meta or in the network. If the
+    /// call has taken effect, or is a direct append that has been ordered, it is answered as usual. Otherwise it fails
+    /// with [`Error::Withdrawn`] or [`Error::Unfinished`]. A leader of protocol version 7 carries the call out.
+    #[serde(default)]
+    pub withdraw: bool,
 }
 
 /// What a client asks of meta within a session. The answer is [`Reply::Done`] unless the variant names another.
@@ -522,7 +528,8 @@ pub enum Operation {
         oldest_pending: Option<Serial>,
     },
     /// As `OrderAppend`, for a record whose bytes the client writes to the chains itself. Answered with
-    /// [`Reply::OrderedDirect`]. Later appends wait for the record, so the client must not give up on this call.
+    /// [`Reply::OrderedDirect`]. Later appends wait for the record, so the client may give up on this call only by
+    /// [withdrawing](Call::withdraw) it.
     OrderDirectAppend {
         /// The inode that the operation applies to.
         inode: InodeId,
@@ -553,7 +560,8 @@ pub enum Operation {
         oldest_pending: Serial,
     },
 
-    /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`].
+    /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`]. A lock is granted only after the wait of
+    /// [`Self::AwaitFence`].
     Lock {
         /// The inode that the operation applies to.
         inode: InodeId,
@@ -625,6 +633,13 @@ pub enum Operation {
     ListSchedules {
         /// The top of the tree.
         directory: InodeId,
+    },
+
+    /// Waits until nobody can use the file before it has been fenced, if a lost or failed write may still land in it.
+    /// Every later call then comes after that write, or the write never lands.
+    AwaitFence {
+        /// The file that was written.
+        inode: InodeId,
     },
 }
 

@@ -202,6 +202,7 @@ impl Session {
             oldest_in_flight: sequence,
             releases: Vec::new(),
             operation,
+            withdraw: false,
         }
     }
 

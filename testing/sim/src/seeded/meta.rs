@@ -109,6 +109,7 @@ impl Meta {
             oldest_in_flight: sequence,
             releases,
             operation,
+            withdraw: false,
         }))
     }
 

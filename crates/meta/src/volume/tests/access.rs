@@ -40,6 +40,7 @@ impl Rig {
             oldest_in_flight: 0,
             releases: vec![],
             operation,
+            withdraw: false,
         };
         self.post_as_guest(Request::Call(call)).unwrap()
     }
@@ -103,6 +104,7 @@ fn one_that_answers_is_renewed_for_ever() {
         oldest_in_flight: 0,
         releases,
         operation: Operation::Release,
+        withdraw: false,
     };
     rig.post_as_guest(Request::Call(call));
     rig.answer(ticket).unwrap().unwrap();

@@ -5,6 +5,7 @@ mod appends;
 mod capacity;
 mod direct_appends;
 mod frozen_chunks;
+mod late_changes;
 mod leases;
 mod namespace;
 mod proposals;
@@ -248,6 +249,7 @@ impl Rig {
             oldest_in_flight: 0,
             releases,
             operation,
+            withdraw: false,
         }))
     }
 

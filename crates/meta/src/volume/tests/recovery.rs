@@ -198,6 +198,7 @@ fn churn_does_not_grow_the_log_and_a_standby_that_fell_behind_recovers() {
             oldest_in_flight: sequence,
             releases: vec![],
             operation: Operation::Release,
+            withdraw: false,
         };
         rig.ask(Request::Call(settled)).unwrap();
         assert!(rig.store.0.len() < 60, "{} segments", rig.store.0.len());

@@ -25,6 +25,7 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
             oldest_in_flight: settled,
             releases: vec![],
             operation,
+            withdraw: false,
         })
     };
     let new = NewInode { wants_ownership: true, ..new_inode(Kind::File) };

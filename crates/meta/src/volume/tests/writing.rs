@@ -4,19 +4,19 @@ use super::*;
 use crate::volume::Work;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
-fn append(inode: InodeId, length: usize) -> Operation {
+pub(super) fn append(inode: InodeId, length: usize) -> Operation {
     Operation::Append { inode, bytes: vec![1; length].into() }
 }
 
 /// A file of one whole chunk, which A and B both write.
-fn shared_file(rig: &mut Rig) -> (InodeId, Epoch) {
+pub(super) fn shared_file(rig: &mut Rig) -> (InodeId, Epoch) {
     let inode = rig.make_written("file", CHUNK);
     let modes = [A, B, A, B].map(|client| mode(&rig.info(client, acquire(inode, Want::Write))));
     let [.., LeaseMode::SharedWrite(epoch), LeaseMode::SharedWrite(_)] = modes else { panic!("{modes:?}") };
     (inode, epoch)
 }
 
-fn repair(rig: &mut Rig) -> (Vec<ChainId>, Option<(u64, u32)>) {
+pub(super) fn repair(rig: &mut Rig) -> (Vec<ChainId>, Option<(u64, u32)>) {
     rig.pass(2 * TICK);
     let [Job { work: Work::Repair { fence, trim }, .. }] = &rig.jobs[..] else { panic!("{:?}", rig.jobs) };
     (fence.clone(), trim.map(|(index, _, keep)| (index, keep)))
@@ -221,6 +221,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
         oldest_in_flight: sequence,
         releases: vec![],
         operation,
+        withdraw: false,
     }));
     repair(&mut rig);
     let (_, layout) = rig.info(B, acquire(inode, Want::Read)).grant.unwrap();

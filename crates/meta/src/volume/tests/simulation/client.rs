@@ -459,6 +459,7 @@ impl Client {
             oldest_in_flight: 0,
             releases,
             operation,
+            withdraw: false,
         };
         self.calls.insert(self.sequence, call);
         self.began.insert(self.sequence, self.step);

@@ -1,0 +1,167 @@
+//! A change whose caller has lost its lock, or has been killed, never lands over a later one.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use catena_client::{
+    AttributeChanges, Client, Interrupt, KernelOffset, Lock, LockFamily, LockKind, Result, WriteKind,
+    WriteOptions,
+};
+use catena_lab::{Cut, Kind, Node};
+
+use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, errno, eventually, pattern, store};
+use crate::faults::{WHOLE_FILE, may_cut};
+
+type Change = fn(&File) -> Result<()>;
+
+const SIZE: usize = CHUNK + 100;
+const OVERWRITE: Change = |file| file.client.write(file.handle, 0, b"late");
+const EXTEND: Change = |file| file.client.write(file.handle, SIZE as u64, b"late");
+const APPEND: Change = |file| file.client.append(file.handle, b"late").map(drop);
+const LARGE_APPEND: Change = |file| file.client.append(file.handle, &pattern(9, MIB)).map(drop);
+const QUICK_APPEND: Change = |file| {
+    let at_end = KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
+    file.client.write_for_kernel(file.handle, at_end, b"late", WriteOptions::default())
+};
+const TRUNCATE: Change = |file| {
+    let changes = AttributeChanges { size: Some(0), ..Default::default() };
+    file.client.setattr(file.inode, Some(file.handle), changes).map(drop)
+};
+const GROW: Change = |file| file.client.fallocate(file.handle, 0, 2 * SIZE as u64, 0);
+const PUNCH: Change =
+    |file| file.client.fallocate(file.handle, 0, 4, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE);
+
+/// A client that can be cut off by itself, and the node whose address it has.
+fn lone_host(cluster: &Cluster) -> (Client, Node) {
+    let node = Kind::Mount.node(0);
+    (cluster.client_at(cluster.plan().address(node).ip()), node)
+}
+
+/// Writes a byte that stays the same. When hosts do so in turn, the file becomes shared and stays so.
+fn touch(file: &File) {
+    file.write(10, &[0]);
+}
+
+/// Nothing shows that a call has got as far as it can, or that a late packet has arrived. Too short a time could only
+/// make a test pass.
+fn settle(milliseconds: u64) {
+    std::thread::sleep(Duration::from_millis(milliseconds));
+}
+
+/// Runs `test` while these hosts keep their shared leases in use.
+fn while_sharing(files: &[&File], test: impl FnOnce()) {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = Stop(&is_over);
+        for file in files {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    touch(file);
+                    settle(50);
+                }
+            });
+        }
+        test();
+    });
+}
+
+#[test]
+fn no_change_of_a_partitioned_lock_holder_lands_under_the_next_holder() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    let ((holder, node), [next, third]) = (lone_host(&cluster), cluster.clients());
+    let changes = [OVERWRITE, EXTEND, APPEND, QUICK_APPEND, LARGE_APPEND, TRUNCATE, GROW, PUNCH];
+    let files: [[File; 3]; 8] = std::array::from_fn(|number| {
+        store(&next, &number.to_string(), &vec![0; SIZE]);
+        [&holder, &next, &third].map(|client| File::open(client, &number.to_string()))
+    });
+    while_sharing(&Vec::from_iter(files.iter().flat_map(|hosts| &hosts[1..])), || {
+        let old = Vec::from_iter(files.iter().map(|hosts| &hosts[0]));
+        old.iter().for_each(|old| holder.lock(old.handle, WHOLE_FILE, false).unwrap());
+        while_sharing(&old, || settle(500));
+        cluster.cut_together(&[node]).unwrap();
+        std::thread::scope(|scope| {
+            let late = old.iter().zip(changes).map(|(old, change)| scope.spawn(move || errno(change(old))));
+            let late = Vec::from_iter(late);
+            for [_, new, _] in &files {
+                next.lock(new.handle, WHOLE_FILE, true).unwrap();
+                new.write(0, b"next");
+                new.sync();
+            }
+            cluster.end_faults().unwrap();
+            let outcomes = Vec::from_iter(late.into_iter().map(|call| call.join().unwrap()));
+            assert_eq!(outcomes, [Some(libc::EIO); 8]);
+        });
+    });
+    for [_, _, reader] in &files {
+        assert_same(&reader.contents(), &[&b"next"[..], &vec![0; SIZE - 4]].concat());
+    }
+}
+
+#[test]
+fn a_killed_writers_overwrite_does_not_land_over_a_later_write_of_any_host() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    let ((host, node), [next, third]) = (lone_host(&cluster), cluster.clients());
+    store(&next, "file", &vec![0; SIZE]);
+    let [old, new, other] = [&host, &next, &third].map(|client| File::open(client, "file"));
+    let record = Lock { family: LockFamily::Posix, end: 3, ..WHOLE_FILE };
+    let cuts = cluster.plan().nodes(Kind::Storage).into_iter().map(|server| Cut::between(node, server));
+    while_sharing(&[&new, &other], || {
+        host.lock(old.handle, record, false).unwrap();
+        while_sharing(&[&old], || settle(500));
+        cluster.cut_all(&Vec::from_iter(cuts)).unwrap();
+        let killed = Interrupt::default();
+        let outcome = std::thread::scope(|scope| {
+            let write = scope.spawn(|| killed.guard(|| errno(OVERWRITE(&old))));
+            settle(30);
+            killed.raise();
+            write.join().unwrap()
+        });
+        host.lock(old.handle, Lock { kind: LockKind::Unlock, ..record }, false).unwrap();
+        next.lock(new.handle, record, true).unwrap();
+        new.write(0, b"next");
+        new.sync();
+        cluster.end_faults().unwrap();
+        settle(2000);
+        assert_eq!(other.read(0, 4), b"next", "the killed call gave {outcome:?}");
+    });
+}
+
+#[test]
+fn a_killed_append_comes_before_later_calls_or_never_lands() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    let ((host, node), next) = (lone_host(&cluster), cluster.client());
+    for (number, append) in [APPEND, QUICK_APPEND, LARGE_APPEND].into_iter().enumerate() {
+        store(&next, &number.to_string(), &vec![0; SIZE]);
+        let [old, new] = [&host, &next].map(|client| File::open(client, &number.to_string()));
+        while_sharing(&[&old, &new], || settle(500));
+        cluster.cut_all(&[Cut::between(node, Kind::Meta.node(0))]).unwrap();
+        let killed = Interrupt::default();
+        let (outcome, size) = std::thread::scope(|scope| {
+            let job = scope.spawn(|| (killed.guard(|| errno(append(&old))), new.size()));
+            settle(100);
+            killed.raise();
+            settle(400);
+            cluster.end_faults().unwrap();
+            job.join().unwrap()
+        });
+        eventually("the host reaches meta", || host.statfs(old.inode).is_ok());
+        settle(1000);
+        assert_eq!(new.size(), size, "append {number} landed after it gave {outcome:?}");
+        assert!(outcome != Some(libc::EINTR) || size == SIZE, "append {number} gave EINTR and took effect");
+    }
+}

@@ -1,0 +1,113 @@
+//! A change whose caller is gone comes before every later call, or never takes effect.
+
+use super::writing::{append, repair, shared_file};
+use super::*;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
+
+fn lock(inode: InodeId) -> Operation {
+    let lock = Lock { flock: true, owner: 1, kind: LockKind::Write, first: 0, last: u64::MAX, pid: 1 };
+    Operation::Lock { inode, lock, wait: false }
+}
+
+impl Rig {
+    /// Withdraws the client's latest call.
+    fn withdraw(&mut self, client: ClientId, operation: Operation) -> Option<Response> {
+        let Peer { joined: join_serial, sequence, .. } = *self.peer(client);
+        let (oldest_in_flight, releases) = Default::default();
+        let call =
+            Call { client, join_serial, sequence, oldest_in_flight, releases, operation, withdraw: true };
+        let ticket = self.post(Request::Call(call));
+        self.wait(ticket, TICK)
+    }
+}
+
+#[test]
+fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
+    for fails_over in [false, true] {
+        let mut rig = Rig::new();
+        let (inode, epoch) = shared_file(&mut rig);
+        rig.call(A, lock(inode)).unwrap();
+        rig.peer(A).behaviour = Behaviour::Silent;
+        if fails_over {
+            rig.fail_over();
+            let mode = LeaseMode::SharedWrite(epoch);
+            rig.rejoin(B, vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false }]);
+            rig.rejoin(C, vec![]);
+        }
+        rig.peer(B).behaviour = Behaviour::Manual;
+        rig.pass(LEASE_EXPIRES_AFTER + TICK);
+        let asking = rig.send(C, lock(inode));
+        assert_eq!(rig.wait(asking, 2 * TICK), None, "B can still write without asking");
+        rig.notices(B).into_iter().for_each(|notice| rig.answer_notice(B, notice));
+        assert_eq!(rig.answer(asking), Some(Ok(Reply::Done)));
+        let write = rig.send(C, acquire(inode, Want::Write));
+        assert_eq!((repair(&mut rig).0, rig.answer(write)), (vec![ChainId(0)], None));
+    }
+}
+
+#[test]
+fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    rig.peer(A).behaviour = Behaviour::Silent;
+    for _ in 0..=LEASE_EXPIRES_AFTER.as_secs() {
+        [B, C].into_iter().for_each(|client| _ = rig.send(client, acquire(inode, Want::Write)));
+        rig.pass(Duration::from_secs(1));
+    }
+    let mode = LeaseMode::SharedWrite(epoch);
+    let claim = Claim { inode, serial: Serial(0), names: false, mode, locked: false };
+    assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);
+}
+
+#[test]
+fn a_withdrawn_call_never_takes_effect_unless_it_has_already() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.info(B, acquire(inode, Want::Read));
+    rig.peer(B).behaviour = Behaviour::Manual;
+    rig.send(A, truncate(inode, 0));
+    assert_eq!(rig.withdraw(A, truncate(inode, 0)), Some(Err(Error::Withdrawn)));
+    rig.notices(B).into_iter().for_each(|notice| rig.answer_notice(B, notice));
+    let sequence = rig.peer(A).sequence;
+    let delayed = rig.post_call(A, sequence, vec![], truncate(inode, 0));
+    assert_eq!(rig.wait(delayed, TICK), Some(Err(Error::Withdrawn)));
+    assert_eq!(rig.stat(inode).size, 10);
+
+    rig.call(A, truncate(inode, 5)).unwrap();
+    assert_eq!(info(rig.withdraw(A, truncate(inode, 5)).unwrap()).attributes.size, 5);
+}
+
+#[test]
+fn a_withdrawn_large_append_that_has_been_ordered_is_still_its_writers_to_write() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let order = Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None };
+    rig.call(A, order.clone()).unwrap();
+    assert!(matches!(rig.withdraw(A, order), Some(Ok(Reply::OrderedDirect { .. }))));
+}
+
+#[test]
+fn the_size_waits_for_an_append_whose_caller_is_gone() {
+    let departures: [fn(&mut Rig, InodeId); 3] = [
+        |rig, inode| assert_eq!(rig.withdraw(A, append(inode, 4)), Some(Err(Error::Unfinished))),
+        |rig, _| {
+            rig.peer(A).behaviour = Behaviour::Silent;
+            rig.call(A, Operation::Leave).unwrap();
+        },
+        |rig, _| {
+            rig.peer(A).behaviour = Behaviour::Silent;
+            rig.pass(LEASE_EXPIRES_AFTER + TICK);
+        },
+    ];
+    for depart in departures {
+        let mut rig = Rig::new();
+        let inode = rig.make_written("log", 10);
+        rig.send(A, append(inode, 4));
+        rig.pass(2 * TICK);
+        depart(&mut rig, inode);
+        let stat = rig.send(B, acquire(inode, Want::Status));
+        assert_eq!(rig.wait(stat, 2 * TICK), None);
+        rig.finish(Ok(Layout::default()));
+        assert_eq!(info(rig.answer(stat).unwrap()).attributes.size, 14);
+    }
+}
