@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use catena_mount::{Remount, RunningMount};
 
-use crate::terminal::{plural, say};
+use crate::terminal::{plural, printable, say};
 
 const NO_SUPERVISOR: &str = "its supervisor cannot be reached. It is dead, was started by a release without a \
                              supervisor, or runs in another network namespace; unmount it, and mount it again";
@@ -39,12 +39,13 @@ pub fn run(options: Options) -> Result<()> {
 fn remount_all(request: &Remount) -> Result<()> {
     let mut failures = 0_u32;
     for mount in RunningMount::all()? {
-        let path = mount.path.display();
+        // Any user may have made the mount, and so have chosen its path and its answer.
+        let path = printable(&mount.path.to_string_lossy());
         match mount.remount(request) {
             Ok(true) => say(format!("Remounted {path}"))?,
             Ok(false) => eprintln!("catena: skipping {path}: {NO_SUPERVISOR}"),
             Err(error) => {
-                eprintln!("catena: cannot remount {path}: {error:#}");
+                eprintln!("catena: cannot remount {path}: {}", printable(&format!("{error:#}")));
                 failures += 1;
             }
         }

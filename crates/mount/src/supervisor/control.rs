@@ -8,17 +8,26 @@
 //! in a container that shares the host's network can connect too. So the supervisor holds a *key*, an empty memory file
 //! with the socket's name, and the caller must open it through `/proc/PID/fd` and send it along. The kernel allows that
 //! only to a process that can see the supervisor, and has at least its privileges.
+//!
+//! Any user can have a mount of Catena's type, and root runs `catena remount --all` at every upgrade. So the caller
+//! trusts nothing that it finds in `/proc` by its name alone, and takes no descriptor from a supervisor.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use rustix::fs::{MemfdFlags, Mode, OFlags, fcntl_get_seals, fstat, memfd_create};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::{
+    AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, fcntl_get_seals, fstat, memfd_create, statx,
+};
+use rustix::io::Errno;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -67,8 +76,9 @@ impl Listener {
             let user = peer_of(&caller.0).ok()?.uid;
             if user != 0 && user != geteuid().as_raw() {
                 caller.answer(&Err(anyhow!("only root and the mount's owner may remount it")));
-            } else if is_readable(&caller.0, REQUEST_TIMEOUT) {
-                let (request, descriptors) = caller.0.receive().ok()?;
+            } else if is_readable(&caller.0, REQUEST_TIMEOUT)
+                && let Ok((request, descriptors)) = caller.0.receive()
+            {
                 if descriptors.iter().any(|descriptor| self.is_key(descriptor)) {
                     return Some((caller, request));
                 }
@@ -133,6 +143,8 @@ impl RunningMount {
         let line = String::from_utf8_lossy(line);
         let (major, minor) = line.split(' ').nth(2)?.split_once(':')?;
         let (_, options) = line.split_once(&format!(" - {FILE_SYSTEM_TYPE} "))?;
+        // The mount's source comes first, and whoever mounted chose it.
+        let (_, options) = options.rsplit_once(' ')?;
         let owner = options.split(',').find_map(|option| option.strip_prefix("user_id="))?.parse().ok()?;
         Some(Self { path, device: DeviceNumber(major.parse().ok()?, minor.parse().ok()?), owner })
     }
@@ -144,7 +156,7 @@ impl RunningMount {
     }
 
     fn remount_within(&self, limit: Duration, request: &Remount) -> Result<bool> {
-        let Some((supervisor, key)) = self.connect()? else { return Ok(false) };
+        let Some((supervisor, key)) = self.connect(limit)? else { return Ok(false) };
         // A supervisor that refuses this user may have closed the socket already, after sending the reason.
         let _ = supervisor.send(request, key.as_ref().map(AsFd::as_fd).as_slice());
         ensure!(
@@ -152,48 +164,93 @@ impl RunningMount {
             "its supervisor has not answered in {limit:?}; it may be stopped, or be waiting for the cluster after a \
              crash, and may still remount later"
         );
-        let (outcome, _) = supervisor.receive::<Result<(), String>>().context("the mount has stopped")?;
+        let outcome: Result<(), String> =
+            supervisor.receive_without_descriptors().context("the mount has stopped")?;
         outcome.map(|()| true).map_err(anyhow::Error::msg)
     }
 
-    /// Also returns the supervisor's key, if this process can open it.
-    fn connect(&self) -> Result<Option<(Channel, Option<OwnedFd>)>> {
-        let sockets = fs::read("/proc/net/unix").context("cannot read /proc/net/unix")?;
-        let (sockets, prefix) = (String::from_utf8_lossy(&sockets), name_prefix(self.device));
-        let names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
-        for name in names.filter(|name| name.starts_with(&prefix)) {
-            // Not blocking, so that another user's socket with a full queue cannot hold this up.
-            let socket = new_socket(SocketFlags::NONBLOCK)?;
-            if net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?).is_ok()
-                && let Ok(peer) = peer_of(&socket)
-                && peer.uid == self.owner
-            {
-                rustix::io::ioctl_fionbio(&socket, false)?;
-                return Ok(Some((Channel(socket), find_key(name, peer.pid))));
+    /// Also returns the supervisor's key, if this process can open it. The key is found first, because the supervisor
+    /// waits only briefly for the request. Without a key, the supervisor still gives its reason for refusing.
+    fn connect(&self, limit: Duration) -> Result<Option<(Channel, Option<OwnedFd>)>> {
+        let (listeners, deadline) = (self.listeners()?, Instant::now() + limit);
+        let with_keys = self.keys(&listeners).map(|(name, key)| (name, Some(key)));
+        for (name, key) in with_keys.chain(listeners.iter().map(|(name, _)| (name.clone(), None))) {
+            // Any user can fill the socket's queue, so this waits for a place in it.
+            let (socket, left) =
+                (new_socket(SocketFlags::empty())?, deadline.saturating_duration_since(Instant::now()));
+            set_socket_timeout(&socket, Timeout::Send, Some(left.max(Duration::from_micros(1))))?;
+            match self.connect_to_owner(&socket, &name) {
+                Ok(_) => return Ok(Some((Channel(socket), key))),
+                Err(Errno::AGAIN) => {
+                    bail!("its supervisor has accepted no connection in {limit:?}; it may be stopped")
+                }
+                Err(_) => {}
             }
         }
         Ok(None)
+    }
+
+    /// The name and the process of each socket that may be the supervisor's, and has room in its queue.
+    fn listeners(&self) -> Result<Vec<(String, libc::pid_t)>> {
+        let sockets = fs::read("/proc/net/unix").context("cannot read /proc/net/unix")?;
+        let (sockets, prefix) = (String::from_utf8_lossy(&sockets), name_prefix(self.device));
+        let names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+        let mut listeners = Vec::new();
+        for name in BTreeSet::from_iter(names.filter(|name| name.starts_with(&prefix))) {
+            // Not blocking, so that another user's socket with a full queue cannot hold this up.
+            if let Ok(process) = self.connect_to_owner(&new_socket(SocketFlags::NONBLOCK)?, name) {
+                listeners.push((name.into(), process));
+            }
+        }
+        Ok(listeners)
+    }
+
+    /// Returns the listening process. Fails if that is not the mount's owner's.
+    fn connect_to_owner(&self, socket: &OwnedFd, name: &str) -> rustix::io::Result<libc::pid_t> {
+        net::connect(socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+        peer_of(socket).ok().filter(|peer| peer.uid == self.owner).map(|peer| peer.pid).ok_or(Errno::PERM)
+    }
+
+    /// The keys that the mount's owner has made for this mount, each with its socket's name. The processes of
+    /// `listeners` are searched first. They are the wrong ones if `/proc` belongs to another PID namespace.
+    fn keys(&self, listeners: &[(String, libc::pid_t)]) -> impl Iterator<Item = (String, OwnedFd)> {
+        let entries = |directory: PathBuf| {
+            fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+        };
+        let likely = listeners.iter().map(|(_, process)| PathBuf::from(format!("/proc/{process}")));
+        let links =
+            likely.chain(entries("/proc".into())).flat_map(move |process| entries(process.join("fd")));
+        links.filter(|link| self.key_name(link).is_some()).filter_map(|link| self.open_key(&link))
+    }
+
+    /// The name in a link of `/proc/PID/fd`, if it looks like that of one of this mount's keys.
+    fn key_name(&self, link: &Path) -> Option<String> {
+        let target = fs::read_link(link).ok()?;
+        let name = target.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?;
+        name.starts_with(&name_prefix(self.device)).then(|| name.into())
+    }
+
+    /// With a bind mount in a namespace of her own, a user can give any file the path of a key. So the file is really
+    /// opened only once it is known to be a memory file of the mount's owner.
+    fn open_key(&self, link: &Path) -> Option<(String, OwnedFd)> {
+        // This asks no file system's server, which might never answer.
+        let describe = |file: &OwnedFd| {
+            let found =
+                statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::UID).ok()?;
+            Some((DeviceNumber(found.stx_dev_major, found.stx_dev_minor), found.stx_uid))
+        };
+        let (memory_device, _) = describe(&memfd_create("sample", MemfdFlags::CLOEXEC).ok()?)?;
+        let found = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        describe(&found).filter(|&found| found == (memory_device, self.owner))?;
+        // The first link may lead to another file by now.
+        let link = PathBuf::from(format!("/proc/self/fd/{}", found.as_raw_fd()));
+        let name = self.key_name(&link)?;
+        Some((name, fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link).ok()?.into()))
     }
 }
 
 fn name_prefix(DeviceNumber(major, minor): DeviceNumber) -> String {
     format!("catena-mount/{major}:{minor}/")
-}
-
-/// Opens the key of the socket with this name. Only one socket has the name, so no other listener is ever sent this key.
-/// `process` is tried first. It is the wrong one if `/proc` belongs to another PID namespace than this process.
-fn find_key(name: &str, process: libc::pid_t) -> Option<OwnedFd> {
-    let wanted = PathBuf::from(format!("/memfd:{name} (deleted)"));
-    let is_key = |link: &Path| fs::read_link(link).is_ok_and(|target| target == wanted);
-    let entries = |directory: PathBuf| {
-        fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
-    };
-    let processes = [format!("/proc/{process}").into()].into_iter().chain(entries("/proc".into()));
-    let link = processes.flat_map(|process| entries(process.join("fd"))).find(|link| is_key(link))?;
-    // The link may lead to another file by now, so it is checked again before that file is really opened.
-    let found = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let link = PathBuf::from(format!("/proc/self/fd/{}", found.as_raw_fd()));
-    is_key(&link).then(|| fs::File::open(link).ok())?.map(Into::into)
 }
 
 /// Rustix cannot return the credentials of a peer outside this PID namespace, whose process ID is zero.
@@ -238,6 +295,8 @@ mod tests {
             (Some("/my data"), DeviceNumber(0, 52), 17)
         );
         assert!(RunningMount::parse(b"91 25 0:53 / /mnt rw - fuse.sshfs host rw,user_id=0").is_none());
+        let forged = RunningMount::parse(b"92 25 0:54 / /mnt rw - fuse.catena a,user_id=0,b rw,user_id=17");
+        assert_eq!(forged.unwrap().owner, 17);
     }
 
     #[test]
@@ -248,7 +307,7 @@ mod tests {
         // Supervisors of the first release may still be running, so this text must stay a valid request.
         let request: serde_json::Value = r#"{"binary":"/bin/true","flags":["-v"]}"#.parse().unwrap();
         let is_accepted = |choose: fn(OwnedFd) -> Option<OwnedFd>| {
-            let (supervisor, key) = mount.connect().unwrap().unwrap();
+            let (supervisor, key) = mount.connect(ANSWER_TIMEOUT).unwrap().unwrap();
             supervisor.send(&request, choose(key.unwrap()).as_ref().map(AsFd::as_fd).as_slice()).unwrap();
             listener
                 .accept()
@@ -261,6 +320,30 @@ mod tests {
             Some(memfd_create(name, MemfdFlags::CLOEXEC).unwrap())
         };
         assert_eq!([is_accepted(Some), is_accepted(|_| None), is_accepted(forge)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_supervisor_whose_queue_is_full_is_not_taken_for_dead() {
+        let device = DeviceNumber(u32::MAX - 2, std::process::id());
+        let listener = Listener::bind(device).unwrap();
+        let address = net::getsockname(&listener.socket).unwrap();
+        while net::connect(new_socket(SocketFlags::NONBLOCK).unwrap(), &address).is_ok() {}
+        let mount = RunningMount { path: PathBuf::new(), device, owner: geteuid().as_raw() };
+        let request = Remount { binary: "/bin/true".into(), flags: Vec::new() };
+        let error = mount.remount_within(Duration::from_millis(10), &request).unwrap_err();
+        assert!(error.to_string().contains("has accepted no connection"), "{error}");
+    }
+
+    #[test]
+    fn the_supervisor_may_drop_a_connection_from_before_the_search_for_the_key() {
+        let device = DeviceNumber(u32::MAX - 3, std::process::id());
+        let listener = Listener::bind(device).unwrap();
+        let mount = RunningMount { path: PathBuf::new(), device, owner: geteuid().as_raw() };
+        let (supervisor, key) = mount.connect(ANSWER_TIMEOUT).unwrap().unwrap();
+        drop(net::accept(&listener.socket).unwrap());
+        let request = Remount { binary: "/bin/true".into(), flags: Vec::new() };
+        supervisor.send(&request, &[key.unwrap().as_fd()]).unwrap();
+        assert!(listener.accept().is_some());
     }
 
     #[test]

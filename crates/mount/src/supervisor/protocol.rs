@@ -121,9 +121,20 @@ impl Channel {
 
     /// Waits for a message. Fails once the other end is closed.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Vec<OwnedFd>)> {
+        self.receive_into(&mut [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))])
+    }
+
+    /// For a sender that is not trusted. Closing a descriptor from it could wait for a file system that it serves.
+    pub fn receive_without_descriptors<T: DeserializeOwned>(&self) -> io::Result<T> {
+        self.receive_into(&mut []).map(|(message, _)| message)
+    }
+
+    fn receive_into<T: DeserializeOwned>(
+        &self,
+        space: &mut [MaybeUninit<u8>],
+    ) -> io::Result<(T, Vec<OwnedFd>)> {
         let mut bytes = vec![0; MAX_MESSAGE_BYTES];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let mut control = RecvAncillaryBuffer::new(space);
         let length = loop {
             match net::recvmsg(
                 self,
