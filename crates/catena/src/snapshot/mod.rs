@@ -1,5 +1,6 @@
 //! `catena snapshot`. Its commands go [through the mount](catena_mount::snapshots), and so need no credentials.
 
+mod paths;
 mod restore;
 mod schedule;
 
@@ -11,9 +12,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use catena_client::{InodeId, SnapshotInfo};
 use catena_mount::snapshots;
-use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 
+use self::paths::open_directory;
 use crate::terminal::{Output, printable, say, table};
 
 #[derive(clap::Subcommand)]
@@ -90,10 +91,6 @@ fn list(path: &Path, output: Output) -> Result<()> {
         false => table(&["NAME", "CREATED"], &["FILES"], cells),
     };
     output.report(&rows, text)
-}
-
-fn open_directory(path: &Path) -> std::io::Result<OwnedFd> {
-    Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 fn show(path: &Path) -> String {

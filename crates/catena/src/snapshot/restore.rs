@@ -5,13 +5,14 @@
 //! the kernel checks the caller's permissions.
 //!
 //! Root may be restoring in a directory whose owner is hostile, and can replace any live name with a symbolic link at any
-//! time. So the snapshot's root and the destination are each opened once, following no link, and used by descriptor.
+//! time. So once their [paths](super::paths) are resolved, the snapshot's root and the destination are each opened once,
+//! following no link, and used by descriptor.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
@@ -20,12 +21,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{SNAPSHOTS_DIRECTORY, SnapshotInfo};
 use catena_mount::snapshots;
 use rustix::fs::{
-    Access, AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags, access,
-    lgetxattr, llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
+    Access, AtFlags, CWD, FileType, Mode, RenameFlags, Timespec, Timestamps, XattrFlags, access, lgetxattr,
+    llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
 };
 use rustix::process::{fchdir, geteuid};
 
-use super::{open_directory, show};
+use super::paths::{NO_FOLLOW, open_below, open_directory, resolve};
+use super::show;
 use crate::terminal::{plural, say};
 
 /// Each file waits for a commit, so many are restored at once.
@@ -33,7 +35,6 @@ const THREADS: usize = 32;
 /// Linux's limit on an extended attribute's value, and on the list of their names.
 const MAX_XATTR_BYTES: usize = 64 << 10;
 const SET_ID_BITS: u32 = 0o6000;
-const NO_FOLLOW: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -94,15 +95,6 @@ pub fn run(options: &Options) -> Result<()> {
     say(format!("Restored {} to {}.{kept}", plural(restored as u64, "file"), show(&destination)))
 }
 
-/// Makes a path absolute, and follows every symbolic link but one at its end.
-fn resolve(path: &Path) -> io::Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    match path.parent().zip(path.file_name()) {
-        Some((parent, name)) => Ok(parent.canonicalize()?.join(name)),
-        None => path.canonicalize(),
-    }
-}
-
 impl OpenSnapshot {
     /// `source` must be [resolved](resolve). A snapshot may hold an ordinary directory named `.snapshots`.
     fn holding(source: &Path) -> Result<Self> {
@@ -138,14 +130,6 @@ impl OpenSnapshot {
     fn explain(&self, error: &anyhow::Error) -> anyhow::Error {
         anyhow!(format!("{error:#}").replace(&self.descriptor_path(), &show(&self.root_path)))
     }
-}
-
-/// Opens a directory as a path only, and follows no symbolic link on the way.
-fn open_below(start: impl AsFd, path: &Path) -> io::Result<OwnedFd> {
-    let open =
-        |parent: BorrowedFd, name: &OsStr| openat(parent, name, NO_FOLLOW | OFlags::PATH, Mode::empty());
-    let first = open(start.as_fd(), OsStr::new(if path.is_absolute() { "/" } else { "." }))?;
-    Ok(path.iter().try_fold(first, |parent, name| open(parent.as_fd(), name))?)
 }
 
 fn metadata_if_present(path: &Path) -> Result<Option<Metadata>> {
@@ -325,7 +309,7 @@ impl Item {
                 let parent =
                     staged.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
                 let name = staged.file_name().ok_or(ErrorKind::InvalidInput)?.as_bytes();
-                snapshots::restore_file(File::open(source)?, open_directory(parent)?, name)
+                snapshots::restore_file(File::open(source)?, File::open(parent)?, name)
             }
             FileType::Symlink => symlink(fs::read_link(source)?, staged),
             kind => Ok(mknodat(CWD, staged, kind, Mode::RUSR, metadata.rdev())?),

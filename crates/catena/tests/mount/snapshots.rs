@@ -85,3 +85,38 @@ fn a_tree_comes_back_with_its_attributes_and_only_owners_change_snapshots() {
             .success()
     );
 }
+
+#[test]
+fn no_users_link_steers_roots_commands_into_another_users_files() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (_lab, here, _) = lab();
+    std::fs::create_dir(&here).unwrap();
+    let prepare = "mkdir -m 700 bob; mkdir eve; echo old > bob/runs; chown -R 1001 bob; chown 1000 eve
+         $catena snapshot create bob monday; echo new > bob/runs; ln -s \"$PWD/bob\" eve/roots";
+    run_as(0, &here, prepare);
+    let lay_links = r#"ln -s "$PWD/bob/.snapshots/monday" eve/project; ln -s ../bob eve/live; echo hers > eve/runs
+         mv eve/roots eve/moved; $catena snapshot create eve monday"#;
+    run_as(1000, &here, lay_links);
+    run_as(
+        0,
+        &here,
+        "steered() { refused 'symbolic link' $catena snapshot \"$@\"; }
+         steered restore eve/.snapshots/monday/project/runs --replace
+         steered restore eve/.snapshots/monday/project/runs eve/recovered
+         steered restore eve/live/.snapshots/monday/runs eve/recovered
+         steered restore eve/.snapshots/monday/runs eve/live/runs --replace
+         steered restore eve/.snapshots/monday/runs eve/moved/runs --replace
+         steered delete eve/live monday; steered create eve/live tuesday; steered schedule eve/live --every 1h --keep 1
+         grep new bob/runs; test ! -e eve/recovered",
+    );
+    // Root's own link, in directories that only root can change.
+    let elsewhere = tempfile::tempdir_in("/tmp").unwrap();
+    std::os::unix::fs::symlink(&here, elsewhere.path().join("own")).unwrap();
+    run_as(
+        0,
+        elsewhere.path(),
+        "$catena snapshot restore own/bob/.snapshots/monday/runs --replace; grep old own/bob/runs",
+    );
+}
