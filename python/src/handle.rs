@@ -2,7 +2,6 @@
 
 use std::ffi::OsString;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use catena_client::{AttributeChanges, InodeId, Result};
 use catena_types::Buffer;
@@ -21,7 +20,6 @@ pub struct Handle {
     handle: catena_client::Handle,
     inode: InodeId,
     pub path: OsString,
-    may_have_privileges: AtomicBool,
 }
 
 #[pymethods]
@@ -74,14 +72,8 @@ impl Handle {
 }
 
 impl Handle {
-    pub fn new(
-        backend: Arc<Backend>,
-        handle: catena_client::Handle,
-        inode: InodeId,
-        path: OsString,
-        may_have_privileges: bool,
-    ) -> Self {
-        Self { backend, handle, inode, path, may_have_privileges: may_have_privileges.into() }
+    pub fn new(backend: Arc<Backend>, handle: catena_client::Handle, inode: InodeId, path: OsString) -> Self {
+        Self { backend, handle, inode, path }
     }
 
     pub fn read(&self, offset: u64, into: &mut [u8], is_in_large_batch: bool) -> Result<usize> {
@@ -101,10 +93,7 @@ impl Handle {
 
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
         call(python, &self.path, || {
-            if self.may_have_privileges.load(Ordering::Relaxed) {
-                clear_privileges(self.backend.client()?, self.inode)?;
-                self.may_have_privileges.store(false, Ordering::Relaxed);
-            }
+            clear_privileges(self.backend.client()?, self.inode)?;
             change()
         })
     }

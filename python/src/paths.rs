@@ -85,7 +85,7 @@ impl<'a> Paths<'a> {
             _ => return Err(Errno::NXIO.into()),
         }
         self.identity.check(&file, (READ * u16::from(read)) | (WRITE * u16::from(options.write)))?;
-        if options.truncate && file.permissions_without_privileges().is_some() {
+        if options.truncate {
             clear_privileges(self.backend.client()?, file.inode)?;
         }
         let handle = if options.write || options.truncate {
@@ -173,16 +173,20 @@ impl<'a> Paths<'a> {
         let inode = self.walk(path, true)?.existing()?;
         self.identity.check_owns(&inode)?;
         let permissions = Some(self.identity.grantable(permissions & 0o7777, inode.gid));
-        self.backend
-            .client()?
-            .setattr(inode.inode, None, AttributeChanges { permissions, ..Default::default() })
-            .map(drop)
+        let changes =
+            AttributeChanges { permissions, if_owned_by: Some(inode.owners()), ..Default::default() };
+        self.backend.client()?.setattr(inode.inode, None, changes).map(drop)
     }
 
     pub fn touch(&self, path: &[u8]) -> Result<()> {
         let (inode, now) = (self.walk(path, true)?.existing()?, Some(NewTime::Now));
         self.identity.check_owns(&inode).or_else(|_| self.identity.check(&inode, WRITE))?;
-        let changes = AttributeChanges { accessed: now, modified: now, ..Default::default() };
+        let changes = AttributeChanges {
+            accessed: now,
+            modified: now,
+            if_owned_by: Some(inode.owners()),
+            ..Default::default()
+        };
         self.backend.client()?.setattr(inode.inode, None, changes).map(drop)
     }
 
@@ -283,10 +287,8 @@ impl<'a> Paths<'a> {
 
 /// Before a change to a file's bytes.
 pub fn clear_privileges(client: &Client, inode: InodeId) -> Result<()> {
-    if !Identity::current()?.keeps_privileges()
-        && let permissions @ Some(_) = client.getattr(inode)?.permissions_without_privileges()
-    {
-        client.setattr(inode, None, AttributeChanges { permissions, ..Default::default() })?;
+    if client.has_set_id_bits(inode)? && !Identity::current()?.keeps_privileges() {
+        client.clear_set_id_bits(inode)?;
     }
     Ok(())
 }

@@ -104,8 +104,7 @@ impl Session {
             options: OpenOptions::from_flags(flags),
         };
         let (file, handle) = self.by_path(python, &path, |paths, path| paths.open(path, opening))?;
-        let may_have_privileges = file.permissions_without_privileges().is_some();
-        Ok(Handle::new(self.0.clone(), handle, file.inode, path, may_have_privileges))
+        Ok(Handle::new(self.0.clone(), handle, file.inode, path))
     }
 
     /// Opens for reading what an ancestor of this process had open, whatever has become of its name.

@@ -5,7 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use catena_types::InodeId;
-use catena_wire::meta::{self, AfterCommit, Kind, Operation, Reply, SetTime, Timestamp, Want, XattrMode};
+use catena_wire::meta::{
+    self, AfterCommit, Kind, Operation, Owners, Ownership, Reply, SetIdRule, SetTime, Timestamp, Want,
+    XattrMode,
+};
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -54,28 +57,15 @@ pub struct AttributeChanges {
     pub size: Option<u64>,
     pub accessed: Option<NewTime>,
     pub modified: Option<NewTime>,
+    /// Clears set-ID bits from the mode that the inode has by then. Not to be combined with `permissions`.
+    pub clear_set_id: Option<SetIdRule>,
+    /// The owners for which the caller's permission was checked. If the inode has others, the call fails with `ESTALE`.
+    pub if_owned_by: Option<Owners>,
 }
 
-const SET_USER: u16 = 0o4000;
-const SET_GROUP: u16 = 0o2000;
-const GROUP_EXECUTE: u16 = 0o010;
-
 impl Attributes {
-    /// The permissions that remain once an ordinary user has changed the file's bytes, if they differ: both set-ID
-    /// bits go.
-    pub fn permissions_without_privileges(&self) -> Option<u16> {
-        self.permissions_without(SET_USER | SET_GROUP)
-    }
-
-    /// The permissions that remain after a change of owner or group, if they differ. As on Linux, set-group-ID stays
-    /// on a file that its group cannot execute.
-    pub fn permissions_after_chown(&self) -> Option<u16> {
-        let is_group_executable = self.permissions & GROUP_EXECUTE != 0;
-        self.permissions_without(if is_group_executable { SET_USER | SET_GROUP } else { SET_USER })
-    }
-
-    fn permissions_without(&self, bits: u16) -> Option<u16> {
-        (self.permissions & bits != 0 && self.kind != Kind::Directory).then_some(self.permissions & !bits)
+    pub fn owners(&self) -> Owners {
+        Owners { uid: self.uid, gid: self.gid }
     }
 
     pub(crate) fn new(inode: InodeId, attributes: &meta::Attributes) -> Self {
@@ -155,9 +145,10 @@ impl From<Attributes> for meta::Attributes {
 
 impl From<AttributeChanges> for meta::AttributeChanges {
     fn from(changes: AttributeChanges) -> Self {
-        let AttributeChanges { permissions, uid, gid, size, accessed, modified } = changes;
+        let AttributeChanges { permissions, uid, gid, size, accessed, modified, clear_set_id, if_owned_by } =
+            changes;
         let (accessed, modified) = (accessed.map(SetTime::from), modified.map(SetTime::from));
-        Self { permissions, uid, gid, size, only_grow: false, accessed, modified }
+        Self { permissions, uid, gid, size, only_grow: false, accessed, modified, clear_set_id, if_owned_by }
     }
 }
 
@@ -174,13 +165,45 @@ impl Client {
         &self,
         inode: InodeId,
         handle: Option<Handle>,
-        changes: AttributeChanges,
+        mut changes: AttributeChanges,
     ) -> Result<Attributes> {
         let file =
             handle.filter(|_| changes.size.is_some()).map(|it| self.core.handles.get(it)).transpose()?;
         file.iter().try_for_each(|file| file.check_may_resize())?;
         let inode = self.core.inode(inode)?;
+        if let Some(rule) = changes.clear_set_id {
+            let Ownership { kind, permissions, .. } = self.ownership(inode.id)?;
+            changes.permissions = rule.apply(kind, permissions);
+        }
         Ok(Attributes::new(inode.id, &self.core.change_attributes(&inode, file.as_deref(), changes.into())?))
+    }
+
+    /// The present owners and mode. Unlike [`Self::getattr`], this costs no call while other hosts write the file.
+    pub fn ownership(&self, inode: InodeId) -> Result<Ownership> {
+        let inode = self.core.inode(inode)?;
+        let mut state = inode.state.lock();
+        let meta::Attributes { kind, uid, gid, permissions, .. } = if state.names && inode.session.is_valid()
+        {
+            state.attributes
+        } else {
+            self.core.acquire(&inode, &mut state, Want::Name, None)?.attributes
+        };
+        Ok(Ownership { kind, uid, gid, permissions })
+    }
+
+    /// Whether an ordinary user's change to the file's bytes has set-ID bits to clear.
+    pub fn has_set_id_bits(&self, inode: InodeId) -> Result<bool> {
+        let Ownership { kind, permissions, .. } = self.ownership(inode).map_err(Error::for_open_file)?;
+        Ok(SetIdRule::Write.apply(kind, permissions).is_some())
+    }
+
+    /// Call before each change that an ordinary user makes to a file's bytes, because any host may have set a bit.
+    pub fn clear_set_id_bits(&self, inode: InodeId) -> Result<()> {
+        if self.has_set_id_bits(inode)? {
+            let changes = AttributeChanges { clear_set_id: Some(SetIdRule::Write), ..Default::default() };
+            self.setattr(inode, None, changes)?;
+        }
+        Ok(())
     }
 
     pub fn getxattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {

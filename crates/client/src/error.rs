@@ -48,6 +48,11 @@ impl Error {
         self.is(meta::Error::Sticky) || self.is(meta::Error::MayNotMove)
     }
 
+    /// Whether the inode did not have [the expected owners](crate::AttributeChanges::if_owned_by).
+    pub fn is_change_of_owners(&self) -> bool {
+        self.is(meta::Error::OwnersChanged)
+    }
+
     pub(crate) fn is(&self, refusal: meta::Error) -> bool {
         self.reason == Reason::Meta(refusal)
     }

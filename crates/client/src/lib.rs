@@ -52,8 +52,8 @@ pub use budget::{Budget, Credit};
 pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{
-    Kind, LockKind, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
-    SnapshotInfo, VolumeId, XattrMode,
+    Kind, LockKind, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
+    SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;

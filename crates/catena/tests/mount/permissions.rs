@@ -1,7 +1,7 @@
 //! Users of one mount are kept apart, by attributes that are never stale.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Stdio;
@@ -9,11 +9,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use catena_client::{Client, Config, ROOT};
-use catena_lab::{Kind, Options, ScratchLab};
+use catena_lab::{Confinement, Kind, Options, ScratchLab};
 use catena_wire::meta::VolumeId;
 use catena_wire::{Authority, DAY, Expiry, Role, Scope, Volumes};
-use rustix::fs::XattrFlags;
+use rustix::fs::{Gid, Mode, Timespec, Timestamps, UTIME_NOW, Uid, XattrFlags, fchmod, fchown, futimens};
 use rustix::io::Errno;
+use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
 use crate::page_cache::{map, peek};
 use crate::{lab, lacks, open, shell};
@@ -130,6 +131,123 @@ fn an_ordinary_users_change_clears_set_id_bits() {
         assert!(nobody_can(change, &here));
         assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o666, "not executable: {change}");
     }
+}
+
+/// Runs `work` on a thread of the user `nobody`, which keeps only `capabilities`.
+fn as_nobody<T: Send>(capabilities: CapabilitySet, work: impl FnOnce() -> T + Send) -> T {
+    let become_nobody = || {
+        let (user, group) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
+        thread::set_keep_capabilities(true)?;
+        thread::set_thread_groups(&[])?;
+        thread::set_thread_res_gid(group, group, group)?;
+        thread::set_thread_res_uid(user, user, user)?;
+        let inheritable = CapabilitySet::empty();
+        thread::set_capabilities(
+            None,
+            CapabilitySets { effective: capabilities, permitted: capabilities, inheritable },
+        )
+    };
+    std::thread::scope(|scope| scope.spawn(|| become_nobody().map(|()| work())).join().unwrap().unwrap())
+}
+
+#[test]
+fn a_former_owner_cannot_change_what_another_host_has_given_away() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    fs::create_dir(&there).unwrap();
+    fs::write(there.join("file"), "").unwrap();
+    // A file, a directory, and the mount's root.
+    for name in ["file/file", "file", ""] {
+        let [here, there] = [&here, &there].map(|path| path.parent().unwrap().join(name));
+        chown(&there, Some(NOBODY), Some(1)).unwrap();
+        let held = fs::File::open(&here).unwrap();
+        chown(&there, Some(1), None).unwrap();
+        chmod(&there, 0o700);
+        let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+        let set_times = |nanoseconds| {
+            futimens(
+                &held,
+                &Timestamps { last_access: time(nanoseconds), last_modification: time(nanoseconds) },
+            )
+        };
+        let outcomes = as_nobody(CapabilitySet::empty(), || {
+            let chown = |user: Option<u32>, group: Option<u32>| {
+                fchown(&held, user.map(Uid::from_raw), group.map(Gid::from_raw))
+            };
+            [
+                fchmod(&held, Mode::all()),
+                chown(Some(NOBODY), None),
+                chown(None, Some(NOBODY)),
+                set_times(0),
+                set_times(UTIME_NOW),
+            ]
+        });
+        assert_eq!(
+            outcomes,
+            [Errno::PERM, Errno::PERM, Errno::PERM, Errno::PERM, Errno::ACCESS].map(Err),
+            "{name}"
+        );
+        let found = fs::metadata(&there).unwrap();
+        assert_eq!((found.uid(), found.gid(), found.mode() & 0o7777), (1, 1, 0o700));
+    }
+}
+
+#[test]
+fn a_capability_still_stands_in_for_ownership() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    let held = open(&here);
+    let try_chmod = || as_nobody(CapabilitySet::FOWNER, || fchmod(&held, Mode::RWXU));
+    assert_eq!(try_chmod(), Ok(()));
+    assert_eq!(as_nobody(CapabilitySet::CHOWN, || fchown(&held, Some(Uid::from_raw(1)), None)), Ok(()));
+    chown(&there, Some(2), None).unwrap();
+    let is_hidden = lab.plan().confine_mounts == Confinement::PidNamespace;
+    assert_eq!(try_chmod(), if is_hidden { Err(Errno::PERM) } else { Ok(()) });
+}
+
+#[test]
+fn each_write_clears_the_set_id_bits_that_another_host_has_set_since_the_last() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (_lab, here, there) = lab();
+    let file = open(&here);
+    for _ in 0..3 {
+        chmod(&there, 0o6755);
+        as_nobody(CapabilitySet::empty(), || file.write_all_at(b"program", 0).unwrap());
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o755);
+    }
+}
+
+#[test]
+fn clearing_set_id_bits_does_not_undo_another_hosts_chmod() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (_lab, here, there) = lab();
+    let (file, is_done) = (open(&here), AtomicBool::new(false));
+    let truncate = || {
+        while !is_done.load(Relaxed) {
+            file.set_len(0).unwrap();
+        }
+    };
+    let undone = std::thread::scope(|scope| {
+        scope.spawn(|| as_nobody(CapabilitySet::empty(), truncate));
+        let is_undone = |_: &u32| {
+            [0o4777, 0o700].into_iter().for_each(|mode| chmod(&there, mode));
+            (0..3).any(|_| fs::metadata(&there).unwrap().mode() & 0o7777 != 0o700)
+        };
+        let undone = (0..500).find(is_undone);
+        is_done.store(true, Relaxed);
+        undone
+    });
+    assert_eq!(undone, None);
 }
 
 #[test]

@@ -282,6 +282,9 @@ impl Core {
             accessed: None,
             modified: None | Some(SetTime::Now),
             only_grow,
+            // The caller has just found no bits to clear, since `permissions` is `None`.
+            clear_set_id: _,
+            if_owned_by: None,
         } = changes
         else {
             return Ok(false);

@@ -28,7 +28,13 @@ impl Tree {
 
 impl Volume {
     pub(super) fn set_attributes(&mut self, inode: InodeId, mut changes: AttributeChanges) -> Attempt {
-        self.tree.inode(inode)?;
+        let record = &self.tree.inode(inode)?.record;
+        if changes.if_owned_by.is_some_and(|owners| (owners.uid, owners.gid) != (record.uid, record.gid)) {
+            return Err(Error::OwnersChanged.into());
+        }
+        if let Some(rule) = changes.clear_set_id {
+            changes.permissions = rule.apply(record.kind, record.permissions);
+        }
         if let Some(size) = changes.size {
             if size > MAX_FILE_BYTES {
                 return Err(Error::FileTooLarge.into());

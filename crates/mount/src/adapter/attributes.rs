@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, XattrMode};
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, SetIdRule, XattrMode};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno, encode};
@@ -64,7 +64,7 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 
 impl Adapter {
     pub(super) fn setattr(&self, node: u64, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
-        let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
+        let has = |bit| request.valid & bit != 0;
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
             (_, true) => Ok(Some(NewTime::Now)),
             (true, _) => {
@@ -79,21 +79,23 @@ impl Adapter {
             size: has(set::SIZE).then_some(request.size),
             accessed: time(set::ATIME, set::ATIME_NOW, request.atime, request.atime_ns)?,
             modified: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_ns)?,
+            clear_set_id: (has(set::KILL_SUIDGID) && !has(set::MODE)).then_some(if has(set::SIZE) {
+                SetIdRule::Write
+            } else {
+                SetIdRule::Chown
+            }),
+            if_owned_by: None,
         };
         if has(set::HANDLE) {
             changes = self.check_truncate(node, header, changes)?;
         }
-        if has(set::KILL_SUIDGID) && !has(set::MODE) {
-            let old = self.client.getattr(inode).errno()?;
-            changes.permissions = if has(set::SIZE) {
-                old.permissions_without_privileges()
-            } else {
-                old.permissions_after_chown()
-            };
-        }
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
-        let attributes = self.client.setattr(inode, handle, changes).errno()?;
-        self.unprivileged.note_change(&attributes);
+        let attributes = if has(set::SIZE) {
+            self.client.setattr(InodeId(header.node), handle, changes).errno()?
+        } else {
+            self.change_if_permitted(node, header, changes)?
+        };
+        self.nodes.replace_owners(node, &attributes);
         self.files.note_forced_update(node, &attributes);
         Ok(attr_reply(attributes))
     }

@@ -47,7 +47,10 @@ impl Adapter {
     pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
         let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
-            self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
+            self.client
+                .clear_set_id_bits(inode)
+                .errno()
+                .inspect_err(|_| drop(self.client.release(handle)))?;
         }
         let mut open = opened(handle);
         if self.client.is_immutable(inode) {
@@ -60,7 +63,6 @@ impl Adapter {
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
-        self.unprivileged.note_release(handle);
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
         outcome
@@ -125,7 +127,7 @@ impl Adapter {
         let written = WriteOut { size: request.size, _pad: 0 };
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
-            self.clear_privileges(InodeId(header.node), handle)?;
+            self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
         let range = request.offset..request.offset.saturating_add(request.size.into());
         let (is_answered, is_ambiguous) = (Cell::new(false), Cell::new(false));
@@ -201,7 +203,7 @@ impl Adapter {
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
         let handle = Handle(request.handle);
         if header.uid != 0 {
-            self.clear_privileges(InodeId(header.node), handle)?;
+            self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
         self.client.fallocate(handle, request.offset, request.length, request.mode).errno()?;
         // The kernel is about to zero parts of pages by itself, which their baselines would not show.
@@ -228,7 +230,7 @@ impl Adapter {
             return Err(Errno::INVAL);
         }
         if header.uid != 0 {
-            self.clear_privileges(target, Handle(request.target))?;
+            self.client.clear_set_id_bits(target).errno()?;
         }
         let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
         while copied < wanted {

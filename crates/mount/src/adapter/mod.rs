@@ -9,7 +9,7 @@ mod data;
 mod immutable;
 mod locks;
 mod names;
-mod privileges;
+mod owners;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod snapshots;
@@ -25,7 +25,6 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
-use self::privileges::Unprivileged;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
 use crate::calls::Call;
@@ -54,7 +53,6 @@ pub struct Adapter {
     approvals: Approvals,
     retries: Retries,
     permits: Permits,
-    unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
     records: Records,
     leftovers: Arc<Leftovers>,
@@ -101,7 +99,6 @@ impl Adapter {
             approvals: Approvals::restore(&records)?,
             retries: Retries::restore(&records)?,
             permits: Permits::default(),
-            unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };
@@ -213,6 +210,7 @@ impl Adapter {
             opcode::GETATTR => {
                 self.nodes.note_getattr(inode, node, header.pid);
                 let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
+                self.nodes.note_owners(node, &found);
                 Ok(if client.is_immutable(inode) {
                     immutable::attr_reply(found)
                 } else {

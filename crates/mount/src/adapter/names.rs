@@ -108,7 +108,9 @@ impl Adapter {
         }
         if kind == Kind::Directory {
             let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
-            return entry_reply(self.nodes.select_directory_node(inode, dentry, thread), attributes);
+            let node = self.nodes.select_directory_node(inode, dentry, thread);
+            self.nodes.note_owners(node, &attributes);
+            return entry_reply(node, attributes);
         }
         // After an error the answer is no, which costs a second node and is always safe.
         let are_links = |dentries: &[Dentry]| {
@@ -120,6 +122,7 @@ impl Adapter {
             Kind::File => self.files.select_node(&attributes, fetched_after, header.uid, dentry, &verified),
             _ => self.nodes.select_node(inode, dentry, &verified, |_| true),
         };
+        self.nodes.note_owners(node, &attributes);
         entry_reply(node, attributes)
     }
 
@@ -138,10 +141,7 @@ impl Adapter {
         let fetched_after = Instant::now();
         let (attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
-                Ok((attributes, handle)) => {
-                    self.unprivileged.note_new(handle, &attributes);
-                    break (attributes, opened(handle));
-                }
+                Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
                 Err(errno) => return Err(errno),
             }

@@ -8,6 +8,10 @@ use std::io::{self, Read};
 use std::sync::Once;
 use std::time::Duration;
 
+use catena_client::Owners;
+use rustix::thread::CapabilitySet;
+
+use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
@@ -22,6 +26,41 @@ pub fn is_dying(thread: u32) -> bool {
         status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
     let mut masks = masks.filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok());
     masks.any(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
+}
+
+/// What a caller may do to an inode, apart from what its user ID allows.
+pub struct Rights {
+    pub groups: Vec<u32>,
+    pub capabilities: CapabilitySet,
+}
+
+/// The rights of a request's caller over an inode with these `owners`. `None` for a thread that cannot be seen, or that
+/// made the request in another user's name, as on an overlay file system.
+pub fn rights(InHeader { pid: thread, uid, gid, .. }: InHeader, owners: Owners) -> Option<Rights> {
+    let read_whole = |file| std::fs::read(format!("/proc/{thread}/{file}")).ok();
+    let status = String::from_utf8_lossy(&read_whole("status")?).into_owned();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    numbers(field("Uid:")?).nth(3).filter(|&file_system_uid| file_system_uid == uid)?;
+    // A capability covers only the files of the users and groups in the thread's user namespace.
+    let is_mapped = |file, id: u32| {
+        let Some(map) = read_whole(file) else { return false };
+        let covers = |line| match Vec::from_iter(numbers(line))[..] {
+            [_, first, count] => id.checked_sub(first).is_some_and(|index| index < count),
+            _ => false,
+        };
+        std::fs::read(format!("/proc/self/{file}")).is_ok_and(|ours| ours == map)
+            || String::from_utf8_lossy(&map).lines().any(covers)
+    };
+    let has_capabilities = is_mapped("uid_map", owners.uid) && is_mapped("gid_map", owners.gid);
+    let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
+    Some(Rights {
+        groups: numbers(field("Groups:")?).chain([gid]).collect(),
+        capabilities: CapabilitySet::from_bits_retain(if has_capabilities { capabilities } else { 0 }),
+    })
+}
+
+fn numbers(text: &str) -> impl Iterator<Item = u32> {
+    text.split_whitespace().filter_map(|word| word.parse().ok())
 }
 
 /// Whether the thread is, or may be, one of the kernel's io_uring workers. They make no system calls, so their

@@ -23,7 +23,7 @@
 
 use std::collections::HashMap;
 
-use catena_client::InodeId;
+use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,19 @@ struct Node {
     #[serde(skip)]
     was_returned: bool,
     #[serde(skip)]
+    owners: CachedOwners,
+    #[serde(skip)]
     saved: Saved,
+}
+
+/// The owners that the kernel has for a node.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum CachedOwners {
+    NoneYet,
+    Certain(Owners),
+    /// Replies have differed, and the kernel may have ignored some. Or an earlier process sent them.
+    #[default]
+    Uncertain,
 }
 
 impl Node {
@@ -136,6 +148,7 @@ impl Table {
             detached_at: None,
             renamers: Renamers::default(),
             was_returned: false,
+            owners: CachedOwners::NoneYet,
             saved: Saved::default(),
         }])
     }
@@ -301,6 +314,28 @@ impl Nodes {
             known.renamers.note_lookup(thread, &dentry.name);
         }
         known.count_lookup(&self.records)
+    }
+
+    /// Call before `attributes` are sent in a reply that the kernel may ignore.
+    pub fn note_owners(&self, node: u64, attributes: &Attributes) {
+        let sent = CachedOwners::Certain(attributes.owners());
+        if let Some(Node { owners, .. }) = self.table.lock().node(attributes.inode, node) {
+            *owners =
+                if [CachedOwners::NoneYet, sent].contains(owners) { sent } else { CachedOwners::Uncertain };
+        }
+    }
+
+    /// Call before `attributes` are sent in a reply that the kernel always applies.
+    pub fn replace_owners(&self, node: u64, attributes: &Attributes) {
+        if let Some(known) = self.table.lock().node(attributes.inode, node) {
+            known.owners = CachedOwners::Certain(attributes.owners());
+        }
+    }
+
+    /// Whether the kernel is sure to have these owners for `node`.
+    pub fn has_owners(&self, node: u64, owners: Owners) -> bool {
+        let inode = self.inode(node);
+        self.table.lock().node(inode, node).is_some_and(|known| known.owners == CachedOwners::Certain(owners))
     }
 
     /// `thread` has asked for the attributes of `node`.

@@ -182,13 +182,16 @@ pub enum Error {
     /// An append was withdrawn after it had been ordered. It comes before every later call, unless it is lost.
     #[error("the append was cut short, and may have taken effect")]
     Unfinished,
+    /// The inode's owners are not those in [`AttributeChanges::if_owned_by`](super::AttributeChanges::if_owned_by).
+    #[error("the file's owner or group has changed")]
+    OwnersChanged,
 }
 
 impl Error {
     /// What an application should see, for the errors that reach it.
     pub fn errno(self) -> i32 {
         match self {
-            Self::Stale => libc::ESTALE,
+            Self::Stale | Self::OwnersChanged => libc::ESTALE,
             Self::NotFound | Self::NoSnapshot | Self::NoSchedule => libc::ENOENT,
             Self::Exists | Self::SnapshotExists | Self::SnapshotsNameTaken => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,

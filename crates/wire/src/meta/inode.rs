@@ -198,6 +198,42 @@ pub struct AttributeChanges {
     pub accessed: Option<SetTime>,
     /// The modification time.
     pub modified: Option<SetTime>,
+    /// Clears set-ID bits from the mode that the inode has by then. `permissions` is then ignored: it holds the
+    /// sender's own result, for a meta server of protocol 7.
+    pub clear_set_id: Option<SetIdRule>,
+    /// The owners for which the host has checked the caller's permission. If the inode has others, nothing changes, and
+    /// the answer is [`Error::OwnersChanged`](super::Error::OwnersChanged).
+    pub if_owned_by: Option<Owners>,
+}
+
+/// The user and the group that own an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners {
+    /// The owning user.
+    pub uid: u32,
+    /// The owning group.
+    pub gid: u32,
+}
+
+/// Which set-ID bits a change clears. A directory keeps both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetIdRule {
+    /// An ordinary user changes the file's bytes: both bits go.
+    Write,
+    /// The owner or the group changes. As on Linux, set-group-ID stays on a file that its group cannot execute.
+    Chown,
+}
+
+impl SetIdRule {
+    /// The permissions that remain, if they differ.
+    pub fn apply(self, kind: Kind, permissions: u16) -> Option<u16> {
+        const SET_USER: u16 = 0o4000;
+        const SET_GROUP: u16 = 0o2000;
+        const GROUP_EXECUTE: u16 = 0o010;
+        let clears_group = self == Self::Write || permissions & GROUP_EXECUTE != 0;
+        let bits = if clears_group { SET_USER | SET_GROUP } else { SET_USER };
+        (permissions & bits != 0 && kind != Kind::Directory).then_some(permissions & !bits)
+    }
 }
 
 /// What a rename does about an existing entry under the new name.

@@ -89,6 +89,25 @@ fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_
 }
 
 #[test]
+fn a_change_of_attributes_goes_by_the_owners_and_the_mode_that_the_inode_has_by_then() {
+    use catena_wire::meta::{Owners, SetIdRule};
+
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    let mut set = |changes| {
+        rig.call(A, Operation::SetAttributes { inode, changes }).map(|_| rig.stat(inode).permissions)
+    };
+    let chmod = |permissions| AttributeChanges { permissions: Some(permissions), ..Default::default() };
+    set(AttributeChanges { uid: Some(2), gid: Some(2), ..chmod(0o6700) }).unwrap();
+    let if_owned_by = Some(Owners { uid: 1, gid: 2 });
+    assert_eq!(set(AttributeChanges { if_owned_by, ..chmod(0o777) }), Err(Error::OwnersChanged));
+    // The sender saw the mode 4777.
+    let clear = |rule| AttributeChanges { clear_set_id: Some(rule), ..chmod(0o777) };
+    assert_eq!(set(clear(SetIdRule::Chown)), Ok(0o2700));
+    assert_eq!([set(clear(SetIdRule::Write)), set(clear(SetIdRule::Write))], [Ok(0o700); 2]);
+}
+
+#[test]
 fn exchanging_a_directory_with_a_file_moves_its_link_and_its_parent() {
     let mut rig = Rig::new();
     let outer = rig.make(ROOT, "outer", Kind::Directory);

@@ -1,0 +1,76 @@
+//! Checks `chmod`, `chown` and `utimensat` against the inode's present owners.
+//!
+//! For these calls the kernel compares the caller with the owners that it has cached, and does not fetch them first.
+//! Its check stands if it is [known to have the present ones](crate::kernel::nodes::Nodes::has_owners). Otherwise the
+//! mount repeats the check, with the groups and capabilities that `/proc` shows. Meta then makes the change only if the
+//! owners are still the same.
+
+use catena_client::{AttributeChanges, Attributes, InodeId, NewTime, Owners, Ownership};
+use rustix::io::{Errno, Result};
+use rustix::thread::CapabilitySet;
+
+use super::{Adapter, ToErrno};
+use crate::fuse::abi::InHeader;
+use crate::fuse::caller::{self, Rights};
+
+const SET_GROUP: u16 = 0o2000;
+
+impl Adapter {
+    /// For changes other than a truncate, which rests on the permission to write.
+    pub(super) fn change_if_permitted(
+        &self,
+        node: u64,
+        header: InHeader,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
+        let inode = InodeId(header.node);
+        if header.uid == 0 {
+            return self.client.setattr(inode, None, changes).errno();
+        }
+        loop {
+            let present = self.client.ownership(inode).errno()?;
+            let owners = Owners { uid: present.uid, gid: present.gid };
+            let mut changes = AttributeChanges { if_owned_by: Some(owners), ..changes };
+            if !self.nodes.has_owners(node, owners) {
+                changes = check(header.uid, caller::rights(header, owners), present, changes)?;
+            }
+            match self.client.setattr(inode, None, changes) {
+                Err(error) if error.is_change_of_owners() => {}
+                outcome => return outcome.errno(),
+            }
+        }
+    }
+}
+
+/// Linux's rules. A caller whose `rights` are hidden has no capability, and may be in any group.
+fn check(
+    user: u32,
+    rights: Option<Rights>,
+    inode: Ownership,
+    mut changes: AttributeChanges,
+) -> Result<AttributeChanges> {
+    let has = |capability| rights.as_ref().is_some_and(|rights| rights.capabilities.contains(capability));
+    let is_in = |group| rights.as_ref().is_none_or(|rights| rights.groups.contains(&group));
+    let (is_owner, times) = (user == inode.uid, [changes.accessed, changes.modified]);
+
+    let may_chown = changes.uid.is_none_or(|uid| is_owner && uid == inode.uid)
+        && changes.gid.is_none_or(|gid| is_owner && (gid == inode.gid || is_in(gid)));
+    if !may_chown && !has(CapabilitySet::CHOWN) {
+        return Err(Errno::PERM);
+    }
+    if !is_owner && !has(CapabilitySet::FOWNER) {
+        if changes.permissions.is_some() || times.iter().any(|time| matches!(time, Some(NewTime::At(_)))) {
+            return Err(Errno::PERM);
+        }
+        let may_write = inode.permissions & 0o002 != 0
+            || (inode.permissions & 0o020 != 0 && is_in(inode.gid))
+            || has(CapabilitySet::DAC_OVERRIDE);
+        if times != [None; 2] && !may_write {
+            return Err(Errno::ACCESS);
+        }
+    }
+    if !is_in(changes.gid.unwrap_or(inode.gid)) && !has(CapabilitySet::FSETID) {
+        changes.permissions = changes.permissions.map(|permissions| permissions & !SET_GROUP);
+    }
+    Ok(changes)
+}
