@@ -7,6 +7,7 @@ import time
 import traceback
 from dataclasses import dataclass
 from multiprocessing import Pipe
+from pathlib import Path
 
 # For steps that should be quick. It is long so that a loaded machine meets it.
 PATIENCE_SECONDS = 60
@@ -35,7 +36,8 @@ class Killed(Exception):
 class Call:
     """Work that runs beside the test, and sends back whether it raised, and its value or exception."""
 
-    def __init__(self, connection):
+    def __init__(self, connection, pid=None):
+        self.pid = pid
         self._connection = connection
         self._answer = None
 
@@ -60,16 +62,22 @@ class Call:
         except (OSError, Killed) as error:
             return error
 
+    def settle(self, seconds=0.5):
+        """Waits until it has ended, or has slept this long without waking. A wait for a core is no sleep."""
+
+        def is_settled():
+            before = sleeps_of(self.pid)
+            return self.has_ended(seconds) or (before is not None and sleeps_of(self.pid) == before)
+
+        wait_until(is_settled, "a call blocks")
+        return self
+
     def _receive(self):
         return self._connection.recv()
 
 
 class Process(Call):
     """A call in a process of its own."""
-
-    def __init__(self, connection, pid):
-        super().__init__(connection)
-        self.pid = pid
 
     def kill(self, number=signal.SIGKILL):
         """Sends the signal, and does not wait."""
@@ -103,6 +111,16 @@ class Child(Process):
             pass  # It died before or while it answered, which its exit status will show.
 
 
+def sleeps_of(thread):
+    """How often a thread has gone to sleep, or `None` if it is not asleep now."""
+    try:
+        status = Path(f"/proc/{thread}/status").read_text()
+    except OSError:
+        return None
+    fields = dict(line.split(":\t", 1) for line in status.splitlines() if ":\t" in line)
+    return fields["voluntary_ctxt_switches"] if fields["State"][0] in "SD" else None
+
+
 def send_answer(connection, function, arguments):
     try:
         answer = False, function(*arguments)
@@ -121,8 +139,9 @@ def send_answer(connection, function, arguments):
 def in_thread(function, *arguments):
     """Starts a call that shares the test's descriptors, mappings and locks. It cannot be killed."""
     reader, writer = Pipe(duplex=False)
-    threading.Thread(target=send_answer, args=(writer, function, arguments), daemon=True).start()
-    return Call(reader)
+    thread = threading.Thread(target=send_answer, args=(writer, function, arguments), daemon=True)
+    thread.start()
+    return Call(reader, thread.native_id)
 
 
 def in_process(function, *arguments, user=None):

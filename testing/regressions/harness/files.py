@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import os
 import struct
+import tempfile
 from ctypes import c_int, c_long, c_size_t, c_ssize_t, c_void_p
 
 KIB, MIB = 1 << 10, 1 << 20
@@ -58,6 +59,12 @@ class Mapping:
         buffer = ctypes.create_string_buffer(length)
         libc.memcpy(buffer, self.address + offset, length)
         return buffer.raw
+
+    def try_load(self, offset, length):
+        """Loads up to a page, and raises `OSError` where `load` would get SIGBUS."""
+        with tempfile.TemporaryFile(buffering=0) as copy:
+            checked(libc.pwrite(copy.fileno(), self.address + offset, length, 0))
+            return copy.read()
 
     def store(self, offset, data):
         libc.memcpy(self.address + offset, data, len(data))

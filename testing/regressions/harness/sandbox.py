@@ -9,6 +9,7 @@ import contextlib
 import faulthandler
 import fcntl
 import os
+import resource
 import signal
 import socket
 import struct
@@ -94,6 +95,9 @@ def isolate(scratch):
     os.environ["CATENA_CONFIG"] = "/dev/null"
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     os.umask(0o022)
+    _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
 def fuse_mounts():

@@ -1,0 +1,13 @@
+# A panic can hang the mount for good
+
+**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+
+**How it showed.** The serving process aborted while one of its threads waited in the kernel for a page. No successor started, and SIGKILL did not
+help.
+
+**Cause.** For a signal that dumps core, the kernel first waits for all other threads to stop. The waiting thread needs the successor, which the
+supervisor starts only once the process is seen to be dying.
+
+**Fix.** Not yet attempted. Handle SIGABRT, SIGSEGV and the like with `_exit`.
+
+**Test.** `test_the_mount_recovers_from_a_panic_during_a_page_fault` in `testing/regressions/test_mount_hangs.py`.

@@ -1,0 +1,201 @@
+"""Calls that hang inside one mount, although the cluster could serve them."""
+
+import fcntl
+import mmap
+import os
+import shutil
+import signal
+import socket
+import time
+
+import pytest
+from harness import (
+    HUNG,
+    MIB,
+    PAGE,
+    AsyncIo,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    wait_until,
+    write_file,
+)
+
+
+@known_issue("mmap-and-pwrite-deadlock")
+def test_one_thread_can_map_a_file_while_another_writes_it(lab):
+    lab.up(mounts=1)
+    size = 64 * MIB
+
+    def write_and_map(name):
+        descriptor = os.open(lab.path(0, name), os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, size)
+        untouched = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+        write = in_thread(libc.pwrite, descriptor, untouched, size, 0)
+        time.sleep(0.005)
+        while not write.has_ended():
+            Mapping(descriptor, PAGE, writable=False).unmap()
+
+    for number in range(8):
+        outcome = in_process(write_and_map, f"file-{number}").outcome(20)
+        expect(outcome is not HUNG, "mmap and pwrite wait for each other")
+        assert outcome is None
+
+
+def open_around_a_rename(lab, size, flags=0):
+    """Two descriptors of one file on host 0, which host 1 renamed between the two opens."""
+    before = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT)
+    os.ftruncate(before, size)
+    os.rename(lab.path(1, "file"), lab.path(1, "renamed"))
+    return before, os.open(lab.path(0, "renamed"), os.O_RDWR | flags)
+
+
+@known_issue("writes-to-a-renamed-mapped-file-deadlock", sometimes=True)
+def test_large_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
+    lab.up()
+    writers, size = 16, 16 * MIB
+    before, after = open_around_a_rename(lab, (writers + 1) * size)
+    mapping, block, end, finished = Mapping(before, size), bytes(size), time.monotonic() + 10, []
+
+    def store():
+        mapping.store(0, os.urandom(1) * size)
+        mapping.sync()
+
+    def repeat(step, *arguments):
+        while time.monotonic() < end:
+            finished.append(step(*arguments))
+
+    calls = [in_thread(repeat, store)]
+    calls += [in_thread(repeat, os.pwrite, after, block, (1 + number) * size) for number in range(writers)]
+    while not all(call.has_ended() for call in calls):
+        count = len(finished)
+        moves = eventually(
+            lambda count=count: len(finished) > count or all(call.has_ended() for call in calls)
+        )
+        expect(moves, f"after {count} calls, none has ended for 30 s")
+    for call in calls:
+        call.result()
+
+
+@known_issue("writes-to-a-renamed-mapped-file-deadlock", sometimes=True)
+def test_asynchronous_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
+    lab.up()
+    before, after = open_around_a_rename(lab, 32 * MIB, os.O_DIRECT)
+    Mapping(before, 16 * MIB).store(0, b"s" * 16 * MIB)
+
+    def write():
+        writes = [AsyncIo.write(after, bytes(PAGE), 16 * MIB + number * PAGE) for number in range(512)]
+        return sum(write.wait() for write in writes)
+
+    outcome = attempt(write, seconds=40)
+    expect(outcome == 512 * PAGE, f"512 asynchronous writes give {outcome!r}")
+
+
+def block_the_mount_on_a_page(lab):
+    """Pauses the servers, and makes a thread of mount 0 wait in the kernel for a page that it is reading.
+
+    The wait comes when a `stat` raises the remembered size. Returns the load that began the read.
+    """
+    here, there = lab.paths("file")
+    write_file(there, b"7" * 100)
+    descriptor = os.open(here, os.O_RDONLY)
+    mapping = Mapping(descriptor, PAGE, writable=False)
+    write_file(there, b"7" * 200)
+    lab.each("pause", *lab.servers())
+    load = in_thread(mapping.try_load, 0, 1).settle()
+    in_thread(os.fstat, descriptor).settle()
+    return load
+
+
+@known_issue("panic-hangs-the-mount")
+def test_the_mount_recovers_from_a_panic_during_a_page_fault(lab):
+    lab.up()
+    load = block_the_mount_on_a_page(lab)
+    lab.signal(signal.SIGABRT, "mount-0")
+    lab.each("resume", *lab.servers())
+    listing = attempt(os.listdir, lab.path(0))
+    expect(listing == ["file"], f"after SIGABRT a listing gives {listing!r}")
+    expect(load.outcome() == b"7", f"the page fault gives {load.outcome(0)!r}")
+
+
+def has_metrics(address):
+    host, port = address.split(":")
+    try:
+        with socket.create_connection((host, int(port)), timeout=5) as connection:
+            connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+            return bool(connection.recv(100))
+    except OSError:
+        return False
+
+
+@known_issue("dead-process-keeps-the-metrics-port")
+def test_the_metrics_return_after_a_crash_during_a_page_fault(lab):
+    lab.up()
+    address = lab.flag("mount-0", "--metrics-listen")
+    block_the_mount_on_a_page(lab)
+    wait_until(lambda: has_metrics(address), "the mount has metrics")
+    lab.crash("mount-0")
+    expect(eventually(lambda: has_metrics(address), 20), "the metrics are not served 20 s after the crash")
+
+
+@known_issue("remount-hangs-the-mount-that-holds-its-program")
+def test_a_remount_with_a_program_on_the_mount_succeeds_or_is_refused(lab):
+    lab.up()
+    shutil.copy(lab.binary, lab.path(1, "catena"))
+    remount = lab.spawn(lab.path(0, "catena"), "remount", lab.path(0))
+    expect(remount.has_ended(45), "the remount has not ended after 45 s")
+    listing = attempt(os.listdir, lab.path(0))
+    expect(listing == ["catena"], f"after the remount a listing gives {listing!r}")
+
+
+@known_issue("msync-blocks-other-files")
+@pytest.mark.parametrize("call", ["page fault", "release of a lock"])
+def test_a_stalled_msync_leaves_other_files_alone(lab, call):
+    lab.up()
+    pages = 1200
+    write_file(lab.path(1, "array"), b"o" * pages * PAGE)
+    write_file(lab.path(1, "hole"), b"")
+    os.truncate(lab.path(1, "hole"), MIB)
+    array = Mapping(os.open(lab.path(0, "array"), os.O_RDWR), pages * PAGE)
+    time.sleep(2)  # The pages of a file that was just written are dropped once more.
+    array.load(0, pages * PAGE)
+    lab.each("pause", *lab.servers())
+    for page in range(0, pages, 2):
+        array.store(page * PAGE, b"n")
+    assert not in_thread(array.sync).settle(2).has_ended()
+    descriptor = os.open(lab.path(0, "hole"), os.O_RDONLY)
+    if call == "page fault":
+        outcome = attempt(Mapping(descriptor, MIB, writable=False).try_load, 0, 1, seconds=20)
+        expect(outcome == b"\0", f"a load from a hole gives {outcome!r}")
+    else:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.close(descriptor)
+        outcome = attempt(fcntl.flock, os.open(lab.path(1, "hole"), os.O_RDONLY), fcntl.LOCK_EX, seconds=20)
+        expect(outcome is None, f"after the holder's close, another host's flock gives {outcome!r}")
+
+
+@known_issue("read-waits-behind-a-dead-chain", sometimes=True)
+def test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains(lab):
+    lab.up()
+    size = 16 * MIB
+    write_file(lab.path(1, "stalled"), b"s" * size)
+    write_file(lab.path(1, "hole"), b"")
+    stalled, hole = (os.open(lab.path(0, name), os.O_RDONLY) for name in ("stalled", "hole"))
+    os.truncate(lab.path(1, "hole"), size)  # This ends host 0's lease, so its next read asks meta.
+
+    def use_up_the_memory_for_reads():
+        reads = [in_thread(os.pread, stalled, size, 0) for _ in range(14)]
+        reads[-1].settle(2)
+
+    lab.each("pause", *lab.servers())
+    use_up_the_memory_for_reads()
+    lab.do("pause", "meta-0")
+    read = in_thread(os.pread, hole, MIB, 0).settle(0.2)
+    use_up_the_memory_for_reads()
+    lab.do("resume", "meta-0")
+    expect(read.outcome(25) == bytes(MIB), "the read of a hole still waits 25 s after meta came back")

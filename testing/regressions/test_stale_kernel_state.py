@@ -1,0 +1,287 @@
+"""What the kernel remembers of a file, its pages, size and place, after another host has changed it."""
+
+import ctypes
+import errno
+import fcntl
+import os
+import signal
+import time
+
+import pytest
+from harness import (
+    MIB,
+    PAGE,
+    AsyncIo,
+    Mapping,
+    attempt,
+    checked,
+    eventually,
+    expect,
+    in_process,
+    known_issue,
+    libc,
+    read_file,
+    summary,
+    write_file,
+)
+
+RWF_NOAPPEND = 0x20
+
+
+def through_a_pipe(move):
+    """The bytes that `move(pipe)` puts into a pipe."""
+    reader, writer = os.pipe()
+    move(writer)
+    os.close(writer)
+    with open(reader, "rb") as pipe:
+        return pipe.read()
+
+
+def sent(descriptor, offset, length):
+    return through_a_pipe(lambda pipe: os.sendfile(pipe, descriptor, offset, length))
+
+
+def spliced(descriptor, offset, length):
+    return through_a_pipe(lambda pipe: os.splice(descriptor, pipe, length, offset))
+
+
+def read_asynchronously(descriptor, offset, length):
+    read = AsyncIo.read(descriptor, length, offset)
+    return read.buffer[: read.wait()]
+
+
+@known_issue("mapping-lags-behind-another-hosts-write")
+@pytest.mark.parametrize("call", ["load", "sendfile", "splice"])
+def test_cached_pages_show_another_hosts_synced_write(lab, call):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(4 * PAGE))
+    ours, theirs = (os.open(path, os.O_RDWR) for path in lab.paths("file"))
+    mapping = Mapping(ours, PAGE, writable=False)
+    look = {
+        "load": lambda: mapping.load(0, 1),
+        "sendfile": lambda: sent(ours, 0, 1),
+        "splice": lambda: spliced(ours, 0, 1),
+    }[call]
+    for value in range(1, 31):
+        for descriptor in [ours, theirs] * 5:  # Taking turns makes the file shared.
+            os.pwrite(descriptor, b"x", 3 * PAGE)
+        look()
+        os.pwrite(theirs, bytes([value]), 0)
+        os.fsync(theirs)
+        found = look()[0]
+        expect(found == value, f"{call} gives {found} after another host synced {value}")
+
+
+@known_issue("mapping-stays-stale-on-a-cut-off-host")
+@pytest.mark.parametrize("fault", ["cut behind a modified page", "cut and crash", "frozen process"])
+def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"o" * MIB)
+    mapping, last = Mapping(os.open(here, os.O_RDWR), MIB), MIB - 3
+    time.sleep(2)  # The pages of a file that was just written are dropped once more.
+    assert mapping.load(last, 3) == b"ooo"
+    if fault == "cut behind a modified page":
+        mapping.store(0, b"x")
+    if fault == "frozen process":
+        lab.signal(signal.SIGSTOP, "mount-0")
+    else:
+        lab.do("cut", "mount-0")
+    if fault == "cut and crash":
+        lab.do("crash", "mount-0")
+    write_file(there, b"new", last)
+    is_gone = eventually(lambda: attempt(mapping.try_load, last, 3, seconds=10) != b"ooo", 15)
+    expect(is_gone, "a load gives the old bytes 15 s after another host synced new ones")
+
+
+@known_issue("false-end-of-file-at-the-remembered-size")
+@pytest.mark.parametrize("call", ["copy_file_range", "sendfile", "splice", "io_submit", "direct io_submit"])
+def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a" * PAGE)
+    source = os.open(here, os.O_RDONLY | (os.O_DIRECT if call == "direct io_submit" else 0))
+    write_file(there, b"b" * PAGE, PAGE)
+
+    def copied(descriptor, offset, length):
+        target = os.open(lab.path(0, "copy"), os.O_RDWR | os.O_CREAT)
+        return os.pread(target, os.copy_file_range(descriptor, target, length, offset, 0), 0)
+
+    read = {"copy_file_range": copied, "sendfile": sent, "splice": spliced}.get(call, read_asynchronously)
+    found = read(source, PAGE, PAGE)
+    expect(found == b"b" * PAGE, f"{call} of the second page gives {summary(found)}")
+
+
+@known_issue("dot-dot-leads-to-the-old-parent")
+def test_a_working_directory_follows_another_hosts_move(lab):
+    lab.up()
+    for parent in ("running", "finished"):
+        lab.path(1, parent).mkdir()
+        write_file(lab.path(1, f"{parent}/state"), parent.encode())
+    lab.path(1, "running/job").mkdir()
+    os.chdir(lab.path(0, "running/job"))
+    os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
+    os.listdir(lab.path(0, "finished/job"))
+    expect(attempt(read_file, "../state") != b"running", "../state is the old parent's file")
+    expect(attempt(os.getcwd) != str(lab.path(0, "running/job")), "getcwd gives the old path")
+
+
+def open_before_and_after(lab, change):
+    """Two descriptors of one file on host 0, with a change by host 1 between the two opens."""
+    here, there = lab.paths("file")
+    write_file(here, b"0" * PAGE)
+    before = os.open(here, os.O_RDWR)
+    if change == "chmod":
+        there.chmod(0o660)
+    else:
+        there.rename(there.with_name("renamed"))
+        here = here.with_name("renamed")
+    return before, os.open(here, os.O_RDWR)
+
+
+@known_issue("two-mappings-on-one-host-disagree")
+@pytest.mark.parametrize("change", ["chmod", "rename"])
+def test_a_store_is_seen_at_once_on_its_host(lab, change):
+    lab.up()
+    before, after = open_before_and_after(lab, change)
+    one, other = Mapping(before, PAGE), Mapping(after, PAGE)
+    for value in (b"1", b"2", b"3"):
+        other.load(0, 1)
+        one.store(0, value)
+        seen = [other.load(0, 1), os.pread(after, 1, 0)]
+        expect(seen == [value, value], f"after a store of {value}, the other mapping and pread give {seen}")
+
+
+@known_issue("two-mappings-on-one-host-disagree")
+def test_a_synced_store_reaches_the_hosts_other_mapping(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"0" * PAGE)
+    reader = os.open(here, os.O_RDONLY)
+    there.chmod(0o664)
+    one, other = Mapping(os.open(here, os.O_RDWR), PAGE), Mapping(reader, PAGE, writable=False)
+    for value in (bytes([letter]) for letter in b"abcdefghij"):
+        one.store(0, value)
+        one.sync()
+        is_seen = eventually(lambda wanted=value: other.load(0, 1) == wanted, 20)
+        expect(is_seen, f"20 s after {value} was synced, the other mapping has {other.load(0, 1)}")
+
+
+@known_issue("store-beside-a-pwrite-gives-eio")
+def test_a_store_and_a_pwrite_to_the_same_bytes_both_succeed(lab):
+    lab.up(mounts=1)
+    path, end = lab.path(0, "file"), time.monotonic() + 15
+    write_file(path, bytes(PAGE))
+
+    def store():
+        mapping = Mapping(os.open(path, os.O_RDWR), PAGE)
+        while time.monotonic() < end:
+            mapping.store(0, os.urandom(8))
+            mapping.sync()
+
+    def write():
+        descriptor = os.open(path, os.O_RDWR)
+        while time.monotonic() < end:
+            os.pwrite(descriptor, os.urandom(PAGE), 0)
+
+    outcomes = [call.outcome(60) for call in [in_process(store), in_process(write)]]
+    expect(outcomes == [None, None], f"the stores and the writes end with {outcomes}")
+
+
+def is_refused(descriptor):
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    return False
+
+
+@known_issue("lock-outlives-its-close", sometimes=True)
+@pytest.mark.parametrize("host", [0, 1], ids=["same host", "another host"])
+def test_a_lock_is_free_once_its_close_has_returned(lab, host):
+    lab.up()
+    write_file(lab.path(0, "lock"), b"")
+    other = os.open(lab.path(host, "lock"), os.O_RDONLY)
+    for number in range(1000):
+        with open(lab.path(0, "lock")) as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+        expect(not is_refused(other), f"a free lock was refused in round {number}")
+        fcntl.flock(other, fcntl.LOCK_UN)
+
+
+@known_issue("directory-flock-ignores-other-hosts")
+def test_two_hosts_cannot_both_lock_a_directory(lab):
+    lab.up()
+    lab.path(0, "run").mkdir()
+    descriptors = [os.open(path, os.O_RDONLY) for path in lab.paths("run")]
+    outcomes = [attempt(fcntl.flock, one, fcntl.LOCK_EX | fcntl.LOCK_NB) for one in descriptors]
+    expect(outcomes != [None, None], "both hosts hold LOCK_EX")
+
+
+@known_issue("wrong-position-after-an-append")
+def test_the_position_after_an_append_is_the_end_of_its_record(lab):
+    lab.up()
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
+    os.write(theirs, b"theirs")
+    os.fsync(theirs)
+    os.write(ours, b"ours")
+    position = os.lseek(ours, 0, os.SEEK_CUR)
+    expect(position == 10, f"the position is {position}, and the record ends at 10")
+
+
+@known_issue("valid-calls-fail-with-no-fault")
+@pytest.mark.parametrize("call", ["pwrite", "ftruncate", "noappend"])
+def test_a_hidden_callers_valid_call_succeeds(lab, call):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"a" * 100)
+    descriptor = os.open(here, os.O_RDWR | (os.O_APPEND if call == "noappend" else 0))
+    write_file(there, b"b" * 200, 0)
+    # Python's own calls would hide an EINTR by trying again.
+    calls = {
+        "pwrite": lambda: checked(libc.pwrite(descriptor, b"c" * 10, 10, 100)),
+        "ftruncate": lambda: checked(libc.ftruncate(descriptor, ctypes.c_long(100))),
+        "noappend": lambda: os.pwritev(descriptor, [b"c" * 10], 50, RWF_NOAPPEND),
+    }
+    outcome = attempt(calls[call])
+    expect(isinstance(outcome, int), f"{call} gives {outcome!r}")
+
+
+@known_issue("valid-calls-fail-with-no-fault")
+def test_a_store_over_another_hosts_synced_write_succeeds(lab):
+    lab.up()
+    for number in range(10):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"A" * PAGE)
+        theirs, ours = os.open(there, os.O_RDWR), os.open(here, os.O_RDWR)
+        mapping = Mapping(ours, PAGE)
+        os.pwrite(theirs, b"A" * 8, 0)
+        mapping.load(0, 8)
+        os.pwrite(theirs, b"B" * 16, 0)
+        os.fsync(theirs)
+        mapping.store(0, b"C" * 8)
+        outcome = attempt(mapping.sync)
+        expect(outcome is None, f"msync gives {outcome!r}")
+
+
+@known_issue("valid-calls-fail-with-no-fault")
+def test_a_file_can_be_shortened_after_a_write_was_refused(lab):
+    lab.up(mounts=1)
+    lab.admin("quota", "--volume", 0, "--bytes", "8M")
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    refusal = attempt(lambda: [os.write(descriptor, bytes(MIB)) for _ in range(256)])
+    assert isinstance(refusal, OSError) and refusal.errno == errno.EDQUOT
+    outcome = attempt(os.ftruncate, descriptor, MIB)
+    expect(outcome is None, f"ftruncate gives {outcome!r}")
+
+
+@known_issue("renamed-fifo-becomes-a-second-fifo")
+def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab):
+    lab.up()
+    os.mkfifo(lab.path(0, "fifo"))
+    reader = os.open(lab.path(0, "fifo"), os.O_RDONLY | os.O_NONBLOCK)
+    os.rename(lab.path(1, "fifo"), lab.path(1, "renamed"))
+    writer = attempt(os.open, lab.path(0, "renamed"), os.O_WRONLY | os.O_NONBLOCK)
+    expect(isinstance(writer, int), f"opening it for writing gives {writer!r}")
+    os.write(writer, b"word")
+    assert os.read(reader, 4) == b"word"
