@@ -65,7 +65,8 @@ impl Core {
         bytes: &[u8],
         credit: Arc<Credit>,
     ) -> Result<()> {
-        let (oldest, errors) = (state.pending_appends.oldest(), state.errors.counts());
+        let earlier = state.pending_appends.for_append();
+        let (oldest, errors) = (earlier.oldest, state.errors.counts());
         Guard::unlocked(state, || {
             let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
             let record = Record { bytes: bytes.clone(), is_direct: false, ticket, _credit: Some(credit) };
@@ -114,7 +115,7 @@ impl Core {
             // since.
             Err(_) if state.pending_appends.oldest().is_none_or(|pending| pending > newest) => {}
             Err(error) => {
-                state.pending_appends.forget(..);
+                state.pending_appends.lose();
                 super::owner::record_dropped_writes(inode, state, error);
             }
         }

@@ -19,7 +19,7 @@ use catena_wire::meta::{Operation, Placement, PlacementOutcome, Reply, Serial};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use super::pending_appends::Record;
+use super::pending_appends::{EarlierAppends, Record};
 use super::shared::in_parallel;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -68,8 +68,8 @@ impl Core {
         let errors = state.errors.counts();
         let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
-        let (oldest, may_return_early) =
-            (state.pending_appends.oldest(), may_return_early && credit.is_some());
+        let earlier = state.pending_appends.for_append();
+        let (oldest, may_return_early) = (earlier.oldest, may_return_early && credit.is_some());
         let outcome = Guard::unlocked(state, || {
             let ticket = Arc::new(inode.session.ticket());
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
@@ -85,7 +85,7 @@ impl Core {
                 is_ordered: is_ordered.clone(),
                 progress,
             };
-            self.writes.appenders.run(move || append.run());
+            self.writes.appenders.run(move || append.run(earlier));
             await_record(&updates, may_return_early)
                 .map_err(|error| if *is_ordered.lock() { error.after_partial_change() } else { error })
         });
@@ -124,11 +124,10 @@ fn await_record(updates: &Receiver<Result<Option<u64>>>, may_return_early: bool)
 
 impl DirectAppend {
     /// A record that is lost stays pending, so that the file's next append or sync reports the loss.
-    fn run(self) {
-        let outcome = self
-            .interrupt
-            .guard(|| self.order())
-            .and_then(|serial| Ok((serial, self.write_until_published()?)));
+    fn run(self, earlier: EarlierAppends) {
+        let ordered = self.interrupt.guard(|| self.order());
+        drop(earlier);
+        let outcome = ordered.and_then(|serial| Ok((serial, self.write_until_published()?)));
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
