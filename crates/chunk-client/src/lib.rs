@@ -199,6 +199,11 @@ impl ChunkClient {
         placement::has_gone_silent(&self.0, chain)
     }
 
+    /// Whether another chain has room and looks healthier. If none does, moving a slow write would only repeat it.
+    pub fn has_better_alternative(&self, chain: ChainId) -> bool {
+        placement::has_better_alternative(&self.0, chain)
+    }
+
     /// Whether even pings have lately been slow, which means that links are saturated. A hedge would then delay
     /// everyone.
     pub fn links_are_full(&self) -> bool {

@@ -43,6 +43,12 @@ pub fn is_avoided(shared: &Shared, chain: &Chain) -> bool {
     targets(chain).any(|id| view.avoid.contains(&id))
 }
 
+pub fn has_better_alternative(shared: &Shared, id: ChainId) -> bool {
+    let rate = |id| shared.table.chain(id).and_then(|chain| rating(shared, &chain, Instant::now()));
+    let best = choose(shared, 1, &[id]).pop().and_then(rate).filter(|&best| best < Rating::Full);
+    best.is_some_and(|best| rate(id).is_none_or(|own| best < own))
+}
+
 pub fn choose(shared: &Shared, count: usize, excluded: &[ChainId]) -> Vec<ChainId> {
     let min_sample = if count == 1 && excluded.is_empty() { QUICK_SAMPLE } else { MIN_SAMPLE };
     let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(min_sample);

@@ -129,7 +129,9 @@ impl Worker<'_> {
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
         let Job { inode, epoch, .. } = *self.job;
-        let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.deadline()).map(drop);
+        let fence = |&chain: &ChainId| {
+            self.on_chain(chain, false, |deadline| self.chunks.fence(chain, inode, epoch, deadline)).map(drop)
+        };
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
         fenced.map_err(|error| self.classify(&error))?;
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
@@ -145,7 +147,9 @@ impl Worker<'_> {
 
     fn copy(&self, chain: ChainId, frozen: ChunkId, length: u32) -> Result<Layout, JobError> {
         let (index, mut bytes) = (frozen.index, Buffer::new(length as usize));
-        let outcome = self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], self.deadline());
+        let outcome = self.on_chain(chain, false, |deadline| {
+            self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], deadline)
+        });
         let stored_bytes = match outcome.as_deref() {
             Ok(&[Outcome::Filled { bytes, .. }]) => bytes,
             // A lost chunk must go on reading as lost, and must not keep writers from the rest of the file.
@@ -171,22 +175,25 @@ impl Worker<'_> {
             return Err(Error::Refused { chain: place.chain, refusal: Refusal::Invalid });
         }
         let chunk = place.chunk(self.job.inode, index);
-        let (began, may_move) = (Instant::now(), matches!(operation, Operation::Patch { create: true, .. }));
-        let gives_up = || {
-            (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(place.chain, may_move)
-        };
-        let deadline = Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up);
-        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
+        let may_move = matches!(operation, Operation::Patch { create: true, .. });
+        self.on_chain(place.chain, may_move, |deadline| {
+            self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
+        })
+    }
+
+    /// Makes a call to a chain, with a deadline that lets the chain be slow.
+    fn on_chain<T>(&self, chain: ChainId, may_move: bool, call: impl FnOnce(Deadline<'_>) -> T) -> T {
+        let began = Instant::now();
+        let gives_up =
+            || (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(chain, may_move);
+        call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up))
     }
 
     /// Whether the chain takes no writes, or a chunk that `may_move` would be better off on another.
     fn should_give_up(&self, chain: ChainId, may_move: bool) -> bool {
+        let is_suspect = || self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain);
         self.chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
-            || may_move && (self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain))
-    }
-
-    fn deadline(&self) -> Deadline<'_> {
-        Deadline::within(JOB_TIMEOUT).unless(self.cancelled)
+            || may_move && is_suspect() && self.chunks.has_better_alternative(chain)
     }
 
     fn classify(&self, error: &Error) -> JobError {

@@ -168,7 +168,7 @@ impl DirectAppend {
     /// Returns the record's offset.
     fn write_until_published(&self) -> Result<u64> {
         let (inode, ordered_by) = (self.inode.id, self.record.ticket.sequence);
-        let (mut report, mut refusals) = (None, 0);
+        let (mut report, mut refusals, mut silence_timeout) = (None, 0, NEW_CHUNK_TIMEOUT);
         loop {
             let stripe = self.offer_stripe(refusals > 0)?;
             match self.inode.session.call(Operation::PlaceDirectAppend {
@@ -178,7 +178,12 @@ impl DirectAppend {
                 last_outcome: report,
             })? {
                 Reply::Placed(placement) => {
-                    report = Some((placement.id, self.fill(&placement, &mut refusals)))
+                    let began = Instant::now();
+                    report = Some((placement.id, self.fill(&placement, &mut refusals, silence_timeout)));
+                    // Another host may choose the next chains too, and this write may have been merely slow.
+                    if began.elapsed() >= silence_timeout {
+                        silence_timeout *= 2;
+                    }
                 }
                 Reply::Appended { offset } => return Ok(offset),
                 _ => return Err(Error::unexpected_reply()),
@@ -186,10 +191,10 @@ impl DirectAppend {
         }
     }
 
-    fn fill(&self, placement: &Placement, refusals: &mut u32) -> PlacementOutcome {
+    fn fill(&self, placement: &Placement, refusals: &mut u32, silence_timeout: Duration) -> PlacementOutcome {
         let (bytes, offset) = (&self.record.bytes, placement.offset);
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
-        let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)));
+        let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)), silence_timeout);
         let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
             let is_unhealthy = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
@@ -207,7 +212,7 @@ impl DirectAppend {
 
     /// Fails with `EINTR` if the chunk is new and its chain has been down for a while, so that meta can choose another
     /// chain.
-    fn write_piece(&self, placement: &Placement, piece: Piece, bytes: Bytes) -> Result<()> {
+    fn write_piece(&self, placement: &Placement, piece: Piece, bytes: Bytes, silence_timeout: Duration) -> Result<()> {
         let place = placement.chunks.place(piece.index).ok_or_else(Error::unexpected_reply)?;
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
         let create = placement.bound.place(piece.index) != Some(place);
@@ -215,15 +220,17 @@ impl DirectAppend {
         let chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
         let payload = Payload::checksummed(piece.offset, bytes);
         let began = Instant::now();
-        let gives_up = || create && began.elapsed() >= NEW_CHUNK_TIMEOUT && self.is_down(place.chain);
+        let gives_up = || create && self.should_move(place.chain, began.elapsed(), silence_timeout);
         self.core.io.interruptibly_unless(&gives_up, |deadline| {
             self.core.io.write(chunk, placement.epoch, (patch, create), &payload, deadline)
         })
     }
 
-    fn is_down(&self, chain: ChainId) -> bool {
+    /// A chain still takes this host's writes if the only trouble is that one member does not answer this host.
+    fn should_move(&self, chain: ChainId, waited: Duration, silence_timeout: Duration) -> bool {
         let chunks = &self.core.io.chunks;
-        chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) || chunks.has_gone_silent(chain)
+        waited >= NEW_CHUNK_TIMEOUT && chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
+            || waited >= silence_timeout && chunks.has_gone_silent(chain) && chunks.has_better_alternative(chain)
     }
 
     /// Choosing a stripe costs more than writing a record of 1 MiB, so a recent stripe is offered again.
