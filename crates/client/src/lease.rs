@@ -264,9 +264,7 @@ impl LeaseHolder for Core {
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
-            Notice::RecallRange { first, end, .. } => {
-                _ = core.publish_ranges(&inode, &mut inode.state.lock(), first..end)
-            }
+            Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QuerySize { serial, .. } => {
                 let state = inode.state.lock();
                 let is_newer = state.owner.as_ref().is_some_and(|owner| !owner.has_failed)

@@ -192,6 +192,18 @@ impl Core {
         Ok(write.advance(range.start, length))
     }
 
+    /// Meta repeats a recall for as long as a call waits. So one that meets a publication in progress is dropped: if it
+    /// waited, a chain that is down would use up the threads that answer recalls.
+    pub fn answer_range_recall(self: &Arc<Self>, inode: &Arc<Inode>, wanted: Range<u64>) {
+        let mut state = inode.state.lock();
+        let is_free = |ranges: &RangeLeases| {
+            !wanted.is_empty() && !ranges.is_publishing(&ranges.widened(wanted.clone(), state.attributes.size))
+        };
+        if state.shared.ranges.as_deref().is_some_and(is_free) {
+            _ = self.publish_ranges(inode, &mut state, wanted);
+        }
+    }
+
     /// Returns the leases on these chunks. Every write that this client has made to them is then durable, or has been
     /// recorded as dropped in the inode's errors.
     pub fn publish_ranges(
