@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, Operation};
+use catena_types::{Chain, Operation, Refusal, TargetId};
 use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Request, Response, Route};
 use parking_lot::Mutex;
@@ -78,21 +78,46 @@ pub(crate) fn send(
     deadline: Deadline<'_>,
 ) -> CallOutcome {
     let (history, volume) = (&shared.relay_history, VolumeId::of(write.write.chunk.inode));
-    let Some(relay) = deadline.relay.filter(|_| history.may_probe()) else { return CallOutcome::Unsent };
+    let Some(relay) = deadline.relay.filter(|_| ping(shared, volume, route, deadline)) else {
+        return CallOutcome::Unsent;
+    };
     let is_wanted = || {
         shared.table.request_chain(route.chain);
         let head = shared.table.chain(route.chain).and_then(|chain| chain.head());
         deadline.check("meta").is_ok() && head.is_some_and(|head| head.target == route.target)
     };
-    if relay.pass_on(volume, route, None, &is_wanted) != Some(Response::Pong) {
-        return CallOutcome::Unsent;
-    }
     history.record_working();
     let response = relay.pass_on(volume, route, Some(write), &|| {
         history.record_working();
         is_wanted()
     });
     response.map_or(CallOutcome::Unanswered, CallOutcome::Answered)
+}
+
+/// For a chain that takes no writes, as far as this client knows. If the client reaches only meta, nothing else would
+/// tell it that the chain has been repaired.
+pub(crate) fn refresh_chain(shared: &Shared, volume: VolumeId, chain: &Chain, deadline: Deadline<'_>) {
+    if chain.head().is_none() || is_out_of_reach(shared, chain) {
+        let target = chain.head().map_or(TargetId(0), |head| head.target);
+        ping(shared, volume, Route { chain: chain.id, version: chain.version, target }, deadline);
+    }
+}
+
+/// Returns whether meta reaches the route's server. If meta knows a newer version of the chain, this learns it.
+fn ping(shared: &Shared, volume: VolumeId, route: Route, deadline: Deadline<'_>) -> bool {
+    let Some(relay) = deadline.relay.filter(|_| shared.relay_history.may_probe()) else { return false };
+    let is_wanted = || {
+        shared.table.request_chain(route.chain);
+        let is_current = shared.table.chain(route.chain).is_some_and(|chain| chain.version == route.version);
+        is_current && deadline.check("meta").is_ok()
+    };
+    match relay.pass_on(volume, route, None, &is_wanted) {
+        Some(Response::Refused(Refusal::NewerChain(newer))) => {
+            shared.table.learn(*newer);
+            false
+        }
+        response => response == Some(Response::Pong),
+    }
 }
 
 /// Meta's side: one attempt. The server's address comes from meta's own table, never from the client.
@@ -103,9 +128,11 @@ pub(crate) fn deliver(
     deadline: Deadline<'_>,
 ) -> Option<Response> {
     let head = || shared.table.chain(route.chain)?.head().filter(|head| head.target == route.target);
-    let Some(address) = head().map(|head| head.address) else {
+    let newer = shared.table.chain(route.chain).filter(|chain| chain.version > route.version);
+    let Some(address) = head().map(|head| head.address).filter(|_| newer.is_none()) else {
         shared.table.request_chain(route.chain);
-        return None;
+        // The client may reach no manager.
+        return newer.map(|chain| Response::Refused(Refusal::NewerChain(Box::new(Chain::clone(&chain)))));
     };
     if shared.liveness.state(address, Instant::now()) == LivenessState::Down {
         return None;

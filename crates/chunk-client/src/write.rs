@@ -11,7 +11,7 @@ use catena_types::{
     BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal,
     RequestId, Version, Write,
 };
-use catena_wire::meta::RelayedWrite;
+use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
@@ -96,6 +96,7 @@ impl Writing<'_> {
     /// Makes one attempt. `None` means that the write should be retried.
     fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
         let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
+            relay::refresh_chain(self.shared, VolumeId::of(self.change.chunk.inode), chain, self.deadline);
             return self.refused(Refusal::TooFewCopies).map(|()| None);
         };
         let call_outcome = if self.is_relayed(chain) {
