@@ -194,7 +194,9 @@ impl DirectAppend {
     fn fill(&self, placement: &Placement, refusals: &mut u32, silence_timeout: Duration) -> PlacementOutcome {
         let (bytes, offset) = (&self.record.bytes, placement.offset);
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
-        let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)), silence_timeout);
+        let write = |&piece: &Piece| {
+            self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)), silence_timeout)
+        };
         let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
             let is_unhealthy = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
@@ -212,7 +214,13 @@ impl DirectAppend {
 
     /// Fails with `EINTR` if the chunk is new and its chain has been down for a while, so that meta can choose another
     /// chain.
-    fn write_piece(&self, placement: &Placement, piece: Piece, bytes: Bytes, silence_timeout: Duration) -> Result<()> {
+    fn write_piece(
+        &self,
+        placement: &Placement,
+        piece: Piece,
+        bytes: Bytes,
+        silence_timeout: Duration,
+    ) -> Result<()> {
         let place = placement.chunks.place(piece.index).ok_or_else(Error::unexpected_reply)?;
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
         let create = placement.bound.place(piece.index) != Some(place);
@@ -230,7 +238,9 @@ impl DirectAppend {
     fn should_move(&self, chain: ChainId, waited: Duration, silence_timeout: Duration) -> bool {
         let chunks = &self.core.io.chunks;
         waited >= NEW_CHUNK_TIMEOUT && chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
-            || waited >= silence_timeout && chunks.has_gone_silent(chain) && chunks.has_better_alternative(chain)
+            || waited >= silence_timeout
+                && chunks.has_gone_silent(chain)
+                && chunks.has_better_alternative(chain)
     }
 
     /// Choosing a stripe costs more than writing a record of 1 MiB, so a recent stripe is offered again.

@@ -197,7 +197,8 @@ impl Core {
     pub fn answer_range_recall(self: &Arc<Self>, inode: &Arc<Inode>, wanted: Range<u64>) {
         let mut state = inode.state.lock();
         let is_free = |ranges: &RangeLeases| {
-            !wanted.is_empty() && !ranges.is_publishing(&ranges.widened(wanted.clone(), state.attributes.size))
+            !wanted.is_empty()
+                && !ranges.is_publishing(&ranges.widened(wanted.clone(), state.attributes.size))
         };
         if state.shared.ranges.as_deref().is_some_and(is_free) {
             _ = self.publish_ranges(inode, &mut state, wanted);
