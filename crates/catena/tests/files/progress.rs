@@ -184,7 +184,7 @@ fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
     let next = start_write(&writer, 2 * MIB, b"survivor");
     sleep(Duration::from_millis(100));
     interrupt.raise();
-    assert!(matches!(killed.outcome("the interrupted write"), None | Some(libc::EINTR)));
+    assert!(matches!(killed.outcome("the interrupted write"), None | Some(libc::EIO)));
     servers.iter().for_each(|&server| cluster.resume(server).unwrap());
 
     assert_eq!(next.outcome("the next write"), None);
