@@ -23,15 +23,13 @@ use crate::log::watermark::Watermark;
 use crate::maintenance::Maintenance;
 use crate::patch::{NewVersion, max_bytes};
 use crate::queue::{Class, Permit, Queue};
-use crate::record::{Change, Entry, Key, Record, encode};
+use crate::record::{Change, Entry, Key, NO_CHAIN, Record, encode};
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 /// Bounds the *lazy* changes that wait for the log: commits and purges, which are visible before they are durable.
 const MAX_QUEUED: usize = 4096;
-/// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
-const NO_CHAIN: ChainId = ChainId(u32::MAX);
 const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably not mounted; mount the drive, or pass \
                               --allow-system-disk if chunks really belong there";
 

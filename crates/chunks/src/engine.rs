@@ -71,7 +71,7 @@ impl Engine {
         directory.sync()?;
         let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
         let summary = index.summary()?;
-        let log = Log::open(&directory, summary.log_pages)?;
+        let log = Log::open(&directory, summary.log_pages, index.log_secret()?)?;
         let Replay { changes, pieces, end } = log.replay(summary.checkpointed)?;
         let data = Data::open(&directory, options)?;
         if end != summary.checkpointed {
@@ -247,6 +247,7 @@ impl Engine {
             drop(uncheckpointed);
             self.fail_on_error(self.data.sync())?;
             self.fail_on_error(self.index.checkpoint(&changes, end))?;
+            self.fail_on_error(self.log.sync_mirror_now())?;
             if self.preallocates {
                 self.fail_on_error(self.preallocate_index())?;
             }

@@ -7,7 +7,7 @@
 //! label      the server that uses the drive, and the drive's number there
 //! data-N     chunks' bytes, in runs of 4 KiB units
 //! log        a ring of the latest changes, one batch for each group commit
-//! log-mirror a second copy of the log, read only where the log has a bad sector
+//! log-mirror a second copy of the log, used only where the log has a bad or lost sector
 //! index      a B-tree of all older changes: records, used space, totals, and digests of ranges of records
 //! scrub      the scrubber's position
 //! lineage    the identity and revision of the latest chain table that the drive has served under

@@ -15,6 +15,9 @@ use crate::disk::runs::{Run, UNIT_BYTES, subtract, whole_units};
 /// Identifies a chunk on a drive.
 pub type Key = (ChainId, ChunkId);
 
+/// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
+pub const NO_CHAIN: ChainId = ChainId(u32::MAX);
+
 /// Bytes of a chunk that lie together on the drive. `offset` and `address` are whole units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {

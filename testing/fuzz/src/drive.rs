@@ -91,7 +91,7 @@ pub fn run(input: &[u8]) {
 
 fn append_batches(path: &Path, steps: &[Step]) {
     let directory = Directory::lock(Arc::new(RealDisk), path).unwrap();
-    let log = Log::open(&directory, LOG_PAGES).unwrap();
+    let log = Log::open(&directory, LOG_PAGES, 0).unwrap();
     // The summary begins with the place that the index has reached.
     let mut end = postcard::from_bytes(&TEMPLATE.rows[3]).unwrap();
     for step in steps {

@@ -42,6 +42,8 @@ pub struct Summary {
     pub checkpointed: Position,
     pub log_pages: u64,
     pub inventory: Inventory,
+    /// What the log seals its batches with. Zero if the previous release wrote the summary last.
+    pub log_secret: u64,
 }
 
 /// The open B-tree. Any thread may read it, but the caller must run only one change at a time.
@@ -54,7 +56,7 @@ pub struct Index {
 
 impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
-        let summary = Summary { log_pages, ..Summary::default() };
+        let summary = Summary { log_pages, log_secret: rand::random(), ..Summary::default() };
         Self::attach(file, 0)?.transact(summary, |transaction, summary, digests| {
             apply(transaction, &mut summary.inventory, digests, &[])?;
             digests.build_some()
@@ -93,10 +95,20 @@ impl Index {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        // An older summary lacks its last map, and an empty map is a zero byte.
+        // An older summary lacks its last map or its secret, and a zero byte stands for each.
         let table = self.tree.begin_read()?.open_table(SUMMARY)?;
-        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0]].concat()));
+        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0, 0]].concat()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
+    }
+
+    /// The summary's secret, which is first drawn and stored if there is none.
+    pub fn log_secret(&self) -> Result<u64> {
+        let mut summary = self.summary()?;
+        if summary.log_secret == 0 {
+            summary.log_secret = rand::random_range(1..=u64::MAX);
+            self.transact(summary, |_, _, _| Ok(()))?;
+        }
+        Ok(self.summary()?.log_secret)
     }
 
     /// The first `limit` ranges that end above `after`. `uncheckpointed` are the chain's versions that override the

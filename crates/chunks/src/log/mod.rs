@@ -4,20 +4,26 @@
 //! A batch starts on a page, so it never rewrites a page of an earlier one, and is synced before the next is written.
 //! Only the last batch can be torn, and a torn batch was never acknowledged.
 //!
-//! Each batch is then copied to the same place in a mirror file, so that one bad sector loses nothing. Writers do not
+//! Each batch is then copied to the same place in a mirror file, so that one bad or lost sector loses nothing. Writers do not
 //! wait for the mirror to be synced. After the death of the process it is complete; after a power cut it may lack the
 //! last second. If the log has a bad sector where the mirror has no batch, recovery takes that for the end of the log.
 //! The drive's [commit watermark](watermark) then decides whether the drive can prove that it has lost nothing, and a
 //! drive that cannot prove it serves a chain only after a comparison with another replica, or after `catena trust`.
+//!
+//! A batch's later pages hold bytes that users chose, and stay in the ring for a lap. Any of them may imitate the start
+//! of a batch, so recovery believes a page in only two cases:
+//! - It directly follows a real batch, and has the next number. An older page that has that number is erased before the
+//!   batch in front of it is written.
+//! - Its batch has the [`seal`], which depends on a number that never leaves the drive. Such a batch is not replayed: it
+//!   only shows that the disk has lost an earlier one.
 
 pub(crate) mod inline;
 pub(crate) mod watermark;
 
-use std::cell::LazyCell;
 use std::io;
 use std::time::{Duration, Instant};
 
-use catena_types::checksum;
+use catena_types::{ChunkId, checksum};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +31,7 @@ use self::inline::{BatchData, Piece};
 use crate::disk::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
 use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
-use crate::record::{Change, Key, encode};
+use crate::record::{Change, Key, NO_CHAIN, encode};
 use crate::{Error, Result};
 
 const PAGE_SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
@@ -35,6 +41,8 @@ const HEADER_BYTES: usize = 16;
 /// The log file starts sparse, and is filled with zeros this many pages ahead. Most syncs then need not wait for the
 /// file system to record an allocation.
 const FILL_PAGES: u64 = 64;
+/// A change may take a quarter of the ring.
+const MIN_PAGES: u64 = 4;
 /// How far the mirror on the device may lag behind the log.
 pub const MIRROR_LAG: Duration = Duration::from_secs(1);
 
@@ -60,6 +68,9 @@ pub struct Log {
     mirror: Option<DiskFile>,
     mirror_unsynced_since: Mutex<Option<Instant>>,
     pages: u64,
+    secret: u64,
+    /// For each page, the batch number that it begins with in the log and in the mirror, truly or not.
+    claims: Mutex<Vec<[Option<u64>; 2]>>,
 }
 
 impl Log {
@@ -68,9 +79,10 @@ impl Log {
         Ok(file.sync()?)
     }
 
-    pub fn open(directory: &Directory, pages: u64) -> Result<Self> {
+    /// [`Self::replay`] must come before the first [`Self::append`].
+    pub fn open(directory: &Directory, pages: u64, secret: u64) -> Result<Self> {
         let file = directory.open(LOG_FILE)?;
-        if file.length()? != pages * PAGE_BYTES as u64 {
+        if pages < MIN_PAGES || Some(file.length()?) != pages.checked_mul(PAGE_BYTES as u64) {
             return Err(Error::Damaged("the log has the wrong length".into()));
         }
         let mirror = directory.create(LOG_MIRROR_FILE).and_then(|mirror| {
@@ -83,7 +95,10 @@ impl Log {
             Err(_) if directory.file_system_space()?.1 == 0 => None,
             mirror => Some(mirror?),
         };
-        Ok(Self { file, mirror, mirror_unsynced_since: Mutex::default(), pages })
+        // A killed process may have left pages that are visible but not yet durable.
+        [&file].into_iter().chain(&mirror).try_for_each(DiskFile::sync)?;
+        let claims = vec![[None; 2]; pages as usize].into();
+        Ok(Self { file, mirror, mirror_unsynced_since: Mutex::default(), pages, secret, claims })
     }
 
     pub fn pages(&self) -> u64 {
@@ -104,6 +119,7 @@ impl Log {
         changes: &[(Key, Change)],
     ) -> Result<(usize, Position)> {
         let mut body = encode(batch_data);
+        body.extend(encode(&(seal(self.secret, end.batches), Change::ForgetChain)));
         let mut count = 0;
         while count < changes.len() && body.len() < self.change_limit_bytes() {
             body.extend(encode(&changes[count]));
@@ -114,6 +130,9 @@ impl Log {
             [&end.batches.to_le_bytes()[..], &length, &checksum(&body).to_le_bytes(), &body].concat();
         let pages = pages_for(body.len());
         batch.resize(pages as usize * PAGE_CONTENT_BYTES, 0);
+        let next = Position { batches: end.batches + 1, pages: end.pages + pages };
+        self.erase_imitation(end)?;
+        self.erase_imitation(next)?;
         let mut encoded = Vec::new();
         for (page, content) in (end.pages..).zip(batch.chunks(PAGE_CONTENT_BYTES)) {
             if page < self.pages && page.is_multiple_of(FILL_PAGES) {
@@ -124,11 +143,26 @@ impl Log {
             }
             let (offset, sectors) = encode_page(page % self.pages, content);
             self.file.write(offset, &sectors)?;
+            self.claims.lock()[(page % self.pages) as usize] = [claimed_number(content); 2];
             encoded.push((offset, sectors));
         }
         self.file.sync()?;
         self.write_mirror(&encoded)?;
-        Ok((count, Position { batches: end.batches + 1, pages: end.pages + pages }))
+        Ok((count, next))
+    }
+
+    /// Durably zeroes the free page at `at`, if it begins like the batch that belongs there.
+    fn erase_imitation(&self, at: Position) -> io::Result<()> {
+        let page = at.pages % self.pages;
+        let claims = self.claims.lock()[page as usize];
+        for (file, claim) in [&self.file].into_iter().chain(&self.mirror).zip(claims) {
+            if claim == Some(at.batches) {
+                file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
+                file.sync()?;
+                self.claims.lock()[page as usize] = claims.map(|_| None);
+            }
+        }
+        Ok(())
     }
 
     /// Call it only for pages that are durable in the log, so that the mirror never has a batch that the log lost.
@@ -146,6 +180,11 @@ impl Log {
         self.mirror.iter().filter(|_| is_due).try_for_each(DiskFile::sync)
     }
 
+    /// Call it before the ring's pages are reused, so that a power cut cannot bring back a page of an earlier lap.
+    pub fn sync_mirror_now(&self) -> io::Result<()> {
+        self.mirror.iter().try_for_each(DiskFile::sync)
+    }
+
     pub fn has_mirror(&self) -> bool {
         self.mirror.is_some()
     }
@@ -158,36 +197,62 @@ impl Log {
 
     /// Reads every complete batch from `start` on. A missing batch that has successors is [`Error::Damaged`].
     pub fn replay(&self, start: Position) -> Result<Replay> {
-        let ring = self.read_ring(Some(&self.file))?;
-        let mirror = LazyCell::new(|| self.read_ring(self.mirror.as_ref()));
-        let batch_at = |at: Position| {
-            ring.batch(at.pages, |number| number == at.batches).or_else(|error| {
-                tracing::warn!(%error, batch = at.batches, "the log has a bad sector; reading its mirror");
-                mirror.as_ref().map_err(Error::clone)?.batch(at.pages, |number| number == at.batches)
-            })
-        };
+        let rings = [self.read_ring(Some(&self.file))?, self.read_ring(self.mirror.as_ref())?];
+        let claims_at =
+            |page: usize| rings.each_ref().map(|ring| claimed_number(&ring.0[page * PAGE_BYTES..]));
+        *self.claims.lock() = (0..self.pages as usize).map(claims_at).collect();
         let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
-        while let Some((_, body)) = batch_at(end)? {
-            let (batch_data, mut rest) = postcard::take_from_bytes(&body)?;
-            match batch_data {
+        while let Some(batch) = batch_at(&rings, end)? {
+            match batch.data {
                 BatchData::InDataFiles => pieces.clear(),
                 BatchData::Inline(more) => pieces.extend(more),
             }
-            while !rest.is_empty() {
-                let change;
-                (change, rest) = postcard::take_from_bytes(rest)?;
-                changes.push(change);
-            }
-            end = Position { batches: end.batches + 1, pages: end.pages + pages_for(body.len()) };
+            changes.extend(batch.changes);
+            end = Position { batches: end.batches + 1, pages: end.pages + batch.pages };
         }
         // A write that the disk lost or zeroed looks like the end of the log. Only a later batch reveals it.
-        match (0..self.pages).find_map(|page| ring.batch(page, |number| number > end.batches).ok()?) {
-            Some((later, _)) => {
-                Err(Error::Damaged(format!("the log has batch {later} but not {}", end.batches)))
+        let is_sealed = |batch: &Batch| {
+            batch.changes.first().is_some_and(|(key, _)| *key == seal(self.secret, batch.number))
+        };
+        let later_in = |ring: &Ring| {
+            let batch = |page| ring.batch(page, |number| number > end.batches).ok()?;
+            (0..self.pages).filter_map(batch).find(is_sealed)
+        };
+        match rings.iter().find_map(later_in) {
+            Some(later) => {
+                Err(Error::Damaged(format!("the log has batch {} but not {}", later.number, end.batches)))
             }
             None => Ok(Replay { changes, pieces, end }),
         }
     }
+}
+
+/// The key of each batch's first change, which changes nothing. The previous release reads it, and does not write it.
+fn seal(secret: u64, batch: u64) -> Key {
+    (NO_CHAIN, ChunkId { index: secret ^ batch, ..ChunkId::default() })
+}
+
+/// The batch at `at`, from the log or else from its mirror. It is an error if both have a bad sector there.
+fn batch_at([log, mirror]: &[Ring; 2], at: Position) -> Result<Option<Batch>> {
+    let read = |ring: &Ring| ring.batch(at.pages, |number| number == at.batches);
+    let is_log_bad = match read(log) {
+        Ok(Some(batch)) => return Ok(Some(batch)),
+        outcome => outcome.is_err(),
+    };
+    match read(mirror) {
+        Ok(Some(batch)) => {
+            tracing::warn!(batch = at.batches, "the log has a bad sector; reading its mirror");
+            Ok(Some(batch))
+        }
+        Err(error) if is_log_bad => Err(error),
+        _ => Ok(None),
+    }
+}
+
+/// The number of the batch that a page with this content would begin, unless that batch would be empty.
+fn claimed_number(content: &[u8]) -> Option<u64> {
+    let (number, rest) = content.split_first_chunk()?;
+    (!rest.starts_with(&[0; 4])).then(|| u64::from_le_bytes(*number))
 }
 
 /// The page's offset in the file, and its sectors.
@@ -203,25 +268,44 @@ fn pages_for(body_bytes: usize) -> u64 {
     (HEADER_BYTES + body_bytes).div_ceil(PAGE_CONTENT_BYTES) as u64
 }
 
+struct Batch {
+    number: u64,
+    pages: u64,
+    data: BatchData,
+    changes: Vec<(Key, Change)>,
+}
+
+impl Batch {
+    fn decode(number: u64, body: &[u8]) -> Option<Self> {
+        let (data, mut rest) = postcard::take_from_bytes(body).ok()?;
+        let mut changes = Vec::new();
+        while !rest.is_empty() {
+            let change;
+            (change, rest) = postcard::take_from_bytes(rest).ok()?;
+            changes.push(change);
+        }
+        Some(Self { number, pages: pages_for(body.len()), data, changes })
+    }
+}
+
 struct Ring(Vec<u8>);
 
 impl Ring {
-    /// The number and body of the batch at `page`, if a whole one with a wanted number is there.
-    fn batch(&self, page: u64, wanted: impl Fn(u64) -> bool) -> Result<Option<(u64, Vec<u8>)>> {
+    /// The batch at `page`, if a whole one with a wanted number is there.
+    fn batch(&self, page: u64, wanted: impl Fn(u64) -> bool) -> Result<Option<Batch>> {
         let first = page * PAGE_SECTORS as u64;
         let header = self.content(first)?;
         let word =
             |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-        let (number, length) = (u64::from(word(0)) | u64::from(word(4)) << 32, word(8) as usize);
-        if !wanted(number) || length == 0 || length > self.0.len() {
-            return Ok(None);
-        }
+        let length = word(8) as usize;
+        let number = claimed_number(header).filter(|&number| wanted(number) && length <= self.0.len());
+        let Some(number) = number else { return Ok(None) };
         let mut body = header[HEADER_BYTES..].to_vec();
         for sector in 1..(HEADER_BYTES + length).div_ceil(CONTENT_BYTES) {
             body.extend_from_slice(self.content(first + sector as u64)?);
         }
         body.truncate(length);
-        Ok((checksum(&body) == word(12)).then_some((number, body)))
+        Ok(if checksum(&body) == word(12) { Batch::decode(number, &body) } else { None })
     }
 
     fn content(&self, sector: u64) -> Result<&[u8]> {

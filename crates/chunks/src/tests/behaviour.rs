@@ -27,7 +27,7 @@ fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_continuity_token
     let options = Options { watermark_directory: Some(memory.path().into()), ..Options::default() };
     let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
     let first = open().continuity_token();
-    let snapshot = ["log", "index"]
+    let snapshot = ["log", "log-mirror", "index"]
         .map(|name| directory.path().join(name))
         .map(|path| (std::fs::read(&path).unwrap(), path));
     open().discard(CHAIN).unwrap();

@@ -107,7 +107,9 @@ fn a_batch_lost_from_the_middle_of_the_log_is_damage() {
     let drive = open(directory.path()).unwrap();
     (1..4).for_each(|index| write(&drive, index, index, Patch::replace(10)).unwrap());
     drop(drive);
-    writable(&directory.path().join("log")).write_all_at(&[0; 4096], 4096).unwrap();
+    for name in ["log", "log-mirror"] {
+        writable(&directory.path().join(name)).write_all_at(&[0; 4096], 4096).unwrap();
+    }
     assert!(matches!(open(directory.path()), Err(Error::Damaged(_))));
 }
 
@@ -279,7 +281,7 @@ fn a_last_batch_lost_from_both_copies_of_the_log_costs_the_drive_its_proof_of_be
     let (continuity_token, last) = (drive.continuity_token(), drive.commit_sequence() - 1);
     drop(drive);
     // A power cut can leave the mirror behind the log.
-    writable(&directory.path().join("log-mirror")).write_all_at(&[0; 4096], last * 4096).unwrap();
+    writable(&directory.path().join("log-mirror")).write_all_at(&[0; 2 * 4096], last * 4096).unwrap();
     inject(directory.path(), &format!("unreadable log {} {}", last * 4096, u64::MAX));
     assert_ne!(open().continuity_token(), continuity_token);
 }
@@ -298,4 +300,11 @@ fn the_scrubber_rewrites_unreadable_pages_of_the_log_and_the_drive_carries_on() 
     inject(directory.path(), "");
     drop(drive);
     assert_eq!(Contents::of(&open(directory.path()).unwrap()), expected);
+}
+
+#[test]
+fn a_log_without_pages_is_damage() {
+    let directory = scratch();
+    let opened = Drive::open_on(Arc::new(RealDisk), directory.path(), CLUSTER, &Options::default(), sizes(0));
+    assert!(matches!(opened, Err(Error::Damaged(_))));
 }

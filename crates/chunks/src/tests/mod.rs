@@ -5,6 +5,7 @@ mod caching;
 mod crashes;
 mod damage;
 mod digests;
+mod lost_writes;
 mod model;
 mod power;
 mod scale;

@@ -1,0 +1,192 @@
+//! File contents that imitate the log, and a disk that loses one page of a write which it has flushed.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use catena_types::checksum;
+
+use super::model::Contents;
+use super::power::{Edit, Event, Image, Recorder};
+use super::*;
+use crate::Error;
+use crate::disk::PAGE_BYTES;
+use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
+use crate::log::inline::BatchData;
+use crate::record::{Change, encode};
+
+/// Long enough for 12 KiB of inline data in a batch.
+const RING_PAGES: u64 = 32;
+const FILE_BYTES: usize = 8192;
+const PRECIOUS: u64 = 1000;
+
+fn open_ring(disk: Arc<dyn Disk>, path: &Path) -> Result<Drive> {
+    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(RING_PAGES))
+}
+
+fn batch(number: u64, body: &[u8]) -> Vec<u8> {
+    [&number.to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &checksum(body).to_le_bytes(), body]
+        .concat()
+}
+
+/// A well-formed batch that deletes a chunk.
+fn deleting_batch(number: u64) -> Vec<u8> {
+    batch(number, &encode(&(BatchData::EMPTY, (CHAIN, chunk(PRECIOUS)), Change::Replace(None))))
+}
+
+/// Stores a small file that has `imitation` where the second page of its batch begins, if its bytes begin `skew` bytes
+/// into the batch.
+fn store_imitation(drive: &Drive, index: u64, imitation: &[u8], skew: usize) {
+    let mut bytes = vec![0; FILE_BYTES];
+    bytes[8 * CONTENT_BYTES - skew..][..imitation.len()].copy_from_slice(imitation);
+    let copy = (state(1, FILE_BYTES as u32), &Payload::checksummed(0, bytes.into()));
+    drive.install(CHAIN, chunk(index), Some(copy)).unwrap();
+}
+
+/// Tries each length that the batch's header and the address of the bytes may have. Every batch takes three pages.
+fn store_imitations(drive: &Drive, imitation: impl Fn(u64) -> Vec<u8>) {
+    for skew in 20..26 {
+        store_imitation(drive, skew as u64, &imitation(drive.commit_sequence()), skew);
+    }
+}
+
+fn image_of(events: &[Event]) -> Image {
+    let mut image = Image::default();
+    events.iter().for_each(|event| image.apply(event));
+    image
+}
+
+fn contents_of(image: &Image) -> Result<Contents> {
+    let directory = scratch();
+    image.write_to(directory.path());
+    Contents::of(&open(directory.path())?)
+}
+
+fn pages_that_begin_with(path: &Path, bytes: &[u8]) -> usize {
+    fs::read(path.join("log")).unwrap().chunks(PAGE_BYTES).filter(|page| page.starts_with(bytes)).count()
+}
+
+#[test]
+fn file_contents_that_imitate_a_later_batch_are_not_damage() {
+    for imitation in [batch(u64::MAX, &[0xff; 4]), deleting_batch(9)] {
+        let directory = scratch();
+        let drive = open_ring(Arc::new(RealDisk), directory.path()).unwrap();
+        store_imitations(&drive, |_| imitation.clone());
+        let expected = Contents::of(&drive).unwrap();
+        drop(drive);
+        assert!(pages_that_begin_with(directory.path(), &imitation) > 0);
+        assert_eq!(Contents::of(&open(directory.path()).unwrap()), Ok(expected));
+    }
+}
+
+#[test]
+fn file_contents_that_imitate_the_next_batch_are_never_replayed() {
+    for is_restarted in [false, true] {
+        let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+        let mut drive = open_ring(disk.clone(), directory.path()).unwrap();
+        let small = |drive: &Drive, index| {
+            drive.install(CHAIN, chunk(index), Some((state(1, 0), &Payload::default()))).unwrap()
+        };
+        small(&drive, PRECIOUS);
+        // One batch of one page, six of three pages, and then only batches of one page. Each imitation has the number of
+        // the batch that will begin at its page on the next lap.
+        store_imitations(&drive, |number| deleting_batch(RING_PAGES + (3 * number - 1) - 12));
+        if is_restarted {
+            drop(drive);
+            drive = open_ring(disk.clone(), directory.path()).unwrap();
+        }
+        let first = disk.events.lock().len();
+        (100..100 + RING_PAGES).for_each(|index| small(&drive, index));
+        drop(drive);
+        let (events, mut random) = (disk.events.lock().clone(), SmallRng::seed_from_u64(0));
+        let mut image = image_of(&events[..first]);
+        for event in &events[first..] {
+            image.apply(event);
+            for image in [image.clone(), image.cut_power(0.0, &mut random), image.cut_power(0.5, &mut random)]
+            {
+                assert!(contents_of(&image).unwrap().committed.contains_key(&(CHAIN, chunk(PRECIOUS))));
+            }
+        }
+    }
+}
+
+/// The previous release may have left such a page just after the last batch.
+#[test]
+fn a_page_that_has_the_next_number_and_no_changes_is_the_end_of_the_log() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    drive.install(CHAIN, chunk(0), Some((state(1, 0), &Payload::default()))).unwrap();
+    let expected = Contents::of(&drive);
+    drop(drive);
+    let mut sectors = Vec::new();
+    sector::encode((PAGE_BYTES / SECTOR_BYTES) as u64, &batch(1, &[0xff; 4]), &mut sectors);
+    let log = File::options().write(true).open(directory.path().join("log")).unwrap();
+    log.write_all_at(&sectors, PAGE_BYTES as u64).unwrap();
+    assert_eq!(Contents::of(&open(directory.path()).unwrap()), expected);
+}
+
+/// Every way of leaving one page out of the writes to `name` from event `first` on.
+fn without_one_page(events: &[Event], first: usize, name: &str, page_bytes: usize) -> Vec<Vec<Event>> {
+    let mut variants = Vec::new();
+    for (at, event) in events.iter().enumerate().skip(first) {
+        let Event::Edit(file, Edit::Write(offset, bytes)) = event else { continue };
+        for start in (0..bytes.len()).step_by(page_bytes).filter(|_| file == name) {
+            let parts = [0..start, bytes.len().min(start + page_bytes)..bytes.len()]
+                .map(|part| Event::Edit(file.clone(), Edit::Write(offset + part.start, bytes.slice(part))));
+            variants.push([&events[..at], &parts, &events[at + 1..]].concat());
+        }
+    }
+    variants
+}
+
+#[test]
+fn any_one_lost_page_of_the_log_loses_nothing() {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive = open_ring(disk.clone(), directory.path()).unwrap();
+    (0..3).for_each(|_| store_imitations(&drive, |number| deleting_batch(number + 11)));
+    let (expected, events) = (Contents::of(&drive), disk.events.lock().clone());
+    let variants = without_one_page(&events, 0, "log", PAGE_BYTES);
+    assert!(variants.len() > 50);
+    variants.iter().for_each(|events| assert_eq!(contents_of(&image_of(events)), expected));
+}
+
+/// The mirror is synced late, so a power cut can take the same page from it too.
+#[test]
+fn a_page_lost_from_both_copies_of_the_log_is_damage_if_a_batch_follows() {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive = open_ring(disk.clone(), directory.path()).unwrap();
+    (0..3).for_each(|_| store_imitations(&drive, |number| deleting_batch(number + 11)));
+    drive.engine.checkpoint_beyond(0).unwrap();
+    let first = disk.events.lock().len();
+    store_imitation(&drive, 0, &[1], 0);
+    let last = disk.events.lock().len();
+    store_imitation(&drive, 1, &[1], 0);
+    let mut events = disk.events.lock().clone();
+    let mut later = events.split_off(last);
+    let is_mirror = |event: &mut Event| matches!(event, Event::Edit(name, _) if name == "log-mirror");
+    events.extract_if(first.., is_mirror).for_each(drop);
+    later.extract_if(.., is_mirror).for_each(drop);
+    let variants = without_one_page(&events, first, "log", PAGE_BYTES);
+    assert!(variants.len() >= 3);
+    for events in variants {
+        let found = contents_of(&image_of(&[events, later.clone()].concat()));
+        assert!(found == Contents::of(&drive) || matches!(found, Err(Error::Damaged(_))), "{found:?}");
+    }
+}
+
+#[test]
+fn a_zeroed_sector_of_the_log_loses_nothing() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (1..4).for_each(|index| write(&drive, index, index, Patch::replace(10)).unwrap());
+    let expected = Contents::of(&drive);
+    drop(drive);
+    for sector in 0..64 {
+        let copy = scratch();
+        for name in ["identity", "index", "log", "log-mirror", "data-0"] {
+            fs::copy(directory.path().join(name), copy.path().join(name)).unwrap();
+        }
+        let log = File::options().write(true).open(copy.path().join("log")).unwrap();
+        log.write_all_at(&[0; SECTOR_BYTES], sector * SECTOR_BYTES as u64).unwrap();
+        assert_eq!(open(copy.path()).and_then(|drive| Contents::of(&drive)), expected, "sector {sector}");
+    }
+}
