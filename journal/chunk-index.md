@@ -5,7 +5,7 @@ corruption instead of returning wrong records. Neither embedded database that we
 trials with one flipped bit, redb silently lost records 15 times and fjall 5 times, and redb in its quick-repair mode
 returned a wrong value 275 times. So we put a checksum in every 512-byte sector beneath redb, and a write-ahead log of
 our own in front of it. In one run on a virtual disk, an index of 10 million chunks opened after a crash in 1.1 s, with
-185 MiB of memory.
+185 MiB of memory. Opening has since come to [verify the whole index](bugs/lost-index-write-served-old-data.md), which takes about ten times as long.
 
 A drive holds 10 million chunks of 128 block checksums each: 6 GB of records, and 256 MiB of memory. It must open
 in 10 s after a crash and commit in about one sync. A flipped bit must give an error: a panic aborts the server

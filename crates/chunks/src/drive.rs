@@ -14,10 +14,11 @@ use catena_types::{
 
 use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
-use crate::disk::directory::{CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, LABEL_FILE, Label};
+use crate::disk::directory::{CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, Label};
 use crate::disk::faults::FaultyDisk;
 use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
+use crate::index::Index;
 use crate::log::inline;
 use crate::log::watermark::Watermark;
 use crate::maintenance::Maintenance;
@@ -151,6 +152,7 @@ impl Drive {
             }
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
+        verify_index(&directory, id, options)?;
         let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
         engine.watermark = options.watermark_directory.as_ref().and_then(|directory| {
             let warn = |error: &std::io::Error| {
@@ -622,6 +624,17 @@ impl Drive {
         });
         cached.or_else(|| data.read(base, block).ok())
     }
+}
+
+/// A bad sector hides the pages beyond it from the check. The drive may hold the last copy of its other chunks, so it is
+/// opened all the same, unless the machine has restarted and so may have lost power.
+fn verify_index(directory: &Directory, id: TargetId, options: &Options) -> Result<()> {
+    // The fuzzer changes records in place.
+    if cfg!(fuzzing) {
+        return Ok(());
+    }
+    let was_open = options.watermark_directory.as_ref().is_some_and(|it| Watermark::exists(it, id));
+    Index::verify(&directory.open(INDEX_FILE)?)?.or_else(|error| if was_open { Ok(()) } else { Err(error) })
 }
 
 fn has_version(record: &Option<Arc<Record>>, version: Version) -> bool {

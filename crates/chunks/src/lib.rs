@@ -17,7 +17,7 @@
 //! A write puts its bytes in free space, syncs them, and only then logs the record that points to them. (A small write
 //! is copied into the log instead, which saves the first sync.) The catalog, in memory, answers lookups for the changes
 //! that are still only in the log. A *checkpoint* moves those changes into the index. Opening a drive therefore replays
-//! at most one log's worth of changes, and never scans the records of all its chunks.
+//! at most one log's worth of changes, after it has read the index once to verify it.
 //!
 //! | Module | Responsibility |
 //! |---|---|

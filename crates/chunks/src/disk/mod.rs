@@ -34,6 +34,7 @@ use rustix::io::{Errno, retry_on_intr};
 
 /// A device fails reads in units of this size or less, and direct reads are aligned to it.
 pub const PAGE_BYTES: usize = 4096;
+const PREFETCH_BYTES: usize = 1 << 20;
 
 /// One system call that changes a drive's directory or makes it durable.
 #[derive(Clone, Debug)]
@@ -223,6 +224,16 @@ impl DiskFile {
             end = seek(&self.file, SeekFrom::Hole(start))?;
             let part = bytes.get_mut(start as usize..end as usize).ok_or(io::ErrorKind::InvalidData)?;
             self.read_past_errors(start, part)?;
+        }
+    }
+
+    /// Reads the file into the page cache in order, which is much faster than reading its pages one by one. Errors are
+    /// left for the reads that follow.
+    pub fn prefetch(&self) {
+        let (mut buffer, mut offset) = (vec![0; PREFETCH_BYTES], 0);
+        while let Ok(start) = seek(&self.file, SeekFrom::Data(offset)) {
+            let _ = self.file.read_at(&mut buffer, start);
+            offset = start + PREFETCH_BYTES as u64;
         }
     }
 

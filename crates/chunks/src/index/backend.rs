@@ -2,11 +2,14 @@
 //!
 //! redb checks its pages only when it repairs itself. On an ordinary read, a flipped bit gives a wrong answer or a
 //! panic. Here each of its pages is spread over nine checksummed sectors, so corruption reaches redb as an I/O error.
+//! So does a lost write: a page that was written since the index was opened must read as it was last written.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use catena_types::checksum;
+use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 use crate::disk::preallocate::index_preallocation_bytes;
@@ -27,11 +30,33 @@ pub struct ChecksummedFile {
     failure: Arc<OnceLock<String>>,
     /// The length that the tree has asked for, in stored bytes. The file may be longer.
     length: Arc<AtomicU64>,
+    /// The checksum of what was last written to each page, or zero. It takes a thousandth of the index's size at most.
+    written: Mutex<Vec<u32>>,
 }
 
 impl ChecksummedFile {
     pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>, length: Arc<AtomicU64>) -> Self {
-        Self { file, failure, length }
+        Self { file, failure, length, written: Mutex::default() }
+    }
+
+    fn record_written(&self, offset: u64, bytes: &[u8]) {
+        for (page, sum) in page_checksums(offset, bytes) {
+            let mut written = self.written.lock();
+            if written.len() <= page {
+                written.resize(page + 1, 0);
+            }
+            written[page] = sum;
+        }
+    }
+
+    fn check_is_current(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_stale = |&(page, sum): &(usize, u32)| {
+            self.written.lock().get(page).is_some_and(|&written| written != 0 && written != sum)
+        };
+        page_checksums(offset, bytes).find(is_stale).map_or(Ok(()), |(page, _)| {
+            let message = format!("the disk has lost a write to page {page} of the index");
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        })
     }
 
     fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
@@ -59,6 +84,12 @@ fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// The number and checksum of each whole page in `bytes`, but for the header's page, which is written in part.
+fn page_checksums(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (usize, u32)> {
+    let pages = if offset > 0 && offset.is_multiple_of(PAGE_BYTES) { bytes } else { &[] };
+    ((offset / PAGE_BYTES) as usize..).zip(pages.chunks_exact(PAGE_BYTES as usize).map(checksum))
+}
+
 fn sector_of(offset: u64) -> u64 {
     offset / PAGE_BYTES * PAGE_SECTORS + offset % PAGE_BYTES / SHARE_BYTES
 }
@@ -68,12 +99,17 @@ impl StorageBackend for ChecksummedFile {
         Ok(self.length.load(Relaxed) / STORED_PAGE_BYTES * PAGE_BYTES)
     }
 
-    fn read(&self, mut offset: u64, mut out: &mut [u8]) -> Result<(), BackendError> {
+    fn read(&self, start: u64, bytes: &mut [u8]) -> Result<(), BackendError> {
+        let (mut offset, mut out) = (start, &mut *bytes);
         let Some(last_byte) = (out.len() as u64).checked_sub(1) else { return Ok(()) };
         let first = sector_of(offset);
         let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
         self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
         for (number, sector) in (first..).zip(sectors.chunks(SECTOR_BYTES)) {
+            if sector == [0; SECTOR_BYTES] {
+                let message = format!("the disk has lost sector {number} of the index");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message).into());
+            }
             let skip = offset % PAGE_BYTES % SHARE_BYTES;
             let length = (SHARE_BYTES - skip).min(PAGE_BYTES - offset % PAGE_BYTES).min(out.len() as u64);
             let piece;
@@ -81,7 +117,7 @@ impl StorageBackend for ChecksummedFile {
             piece.copy_from_slice(&sector::decode("index", number, sector)?[skip as usize..][..piece.len()]);
             offset += length;
         }
-        Ok(())
+        Ok(self.check_is_current(start, bytes)?)
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
@@ -107,6 +143,7 @@ impl StorageBackend for ChecksummedFile {
         let mut sectors =
             Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
         (first..).zip(shares).for_each(|(number, share)| sector::encode(number, share, &mut sectors));
+        self.record_written(offset, bytes);
         self.mutate(|file| file.write(first * SECTOR_BYTES as u64, &sectors))
     }
 }

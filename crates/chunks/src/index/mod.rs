@@ -3,22 +3,29 @@
 //! resyncs.
 //!
 //! Each checkpoint is one transaction that also saves the tree's own allocator, so that opening after a
-//! crash neither walks the tree nor has a choice of commits to fall back on.
+//! crash neither rebuilds that nor has a choice of commits to fall back on.
+//!
+//! The tree often writes a page where an earlier version of the same page was. If the disk loses that write, valid
+//! sectors hold old records. So the index is [verified](Index::verify) before it is opened, and the backend checks the
+//! pages that are written afterwards.
 
 mod backend;
 mod digests;
 
+use std::io::ErrorKind::UnexpectedEof;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{ChainId, ChunkId, ChunkState, InodeId, RangeDigest, Version};
 use redb::{
-    Database, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction,
+    Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, RepairSession, StorageError,
+    Table, TableDefinition, WriteTransaction,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::backend::ChecksummedFile;
 use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
@@ -34,6 +41,9 @@ const STAGED: TableDefinition<StoredKey, &[u8]> = TableDefinition::new("staged")
 /// From the start of each used run to its end. Runs that touch are joined, so a full drive has few.
 const USED: TableDefinition<u64, u64> = TableDefinition::new("used");
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+
+/// The progress that a repair reports once it has verified every page.
+const VERIFIED_AT_PROGRESS: f64 = 0.6;
 
 /// The index's one row about the whole drive. Every checkpoint rewrites it.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,18 +73,48 @@ impl Index {
         })
     }
 
+    /// Reads every page of the tree, and compares it with the checksum in its parent. Returns [`Error::Damaged`] if one
+    /// differs or is missing. It stops at a sector that is itself corrupt or unreadable, and returns that error inside `Ok`.
+    pub fn verify(file: &DiskFile) -> Result<std::result::Result<(), Error>> {
+        Self::prepare(file)?;
+        file.prefetch();
+        // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
+        let stop_when_verified = |repair: &mut RepairSession| {
+            if repair.progress() >= VERIFIED_AT_PROGRESS {
+                repair.abort();
+            }
+        };
+        let storage = ChecksummedFile::new(file.clone(), Arc::default(), Arc::new(file.length()?.into()));
+        let outcome = Database::builder()
+            .set_cache_size(0)
+            .set_check_integrity_on_open(true)
+            .set_repair_callback(stop_when_verified)
+            .create_with_backend(storage);
+        match outcome {
+            Ok(_) | Err(DatabaseError::RepairAborted) => Ok(Ok(())),
+            Err(DatabaseError::Storage(StorageError::Io(error))) if error.kind() != UnexpectedEof => {
+                Ok(Err(error.into()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
     pub fn open(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+        Self::prepare(&file)?;
+        Self::attach(file, cache_bytes)
+    }
+
+    fn prepare(file: &DiskFile) -> Result<()> {
         if file.length()? == 0 {
             return Err(Error::Damaged("the index is empty".into()));
         }
         // A killed process may have left a commit that is visible but not yet durable.
-        file.sync()?;
-        Self::attach(file, cache_bytes)
+        Ok(file.sync()?)
     }
 
     fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
         let (write_failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
-        let storage = backend::ChecksummedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
+        let storage = ChecksummedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
         Ok(Self { tree, file, length, write_failure })
     }

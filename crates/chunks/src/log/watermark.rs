@@ -8,7 +8,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use catena_types::TargetId;
 
@@ -25,6 +25,12 @@ impl Watermark {
         Self::open_in_boot(directory, target, commit_sequence, &fs::read(BOOT_ID)?)
     }
 
+    /// Whether the drive has been opened since the machine started.
+    pub fn exists(directory: &Path, target: TargetId) -> bool {
+        let files = fs::read(path_of(directory, target)).ok().zip(fs::read(BOOT_ID).ok());
+        files.is_some_and(|(saved, boot)| token_if_current(&saved, u64::MAX, &boot).is_some())
+    }
+
     fn open_in_boot(
         directory: &Path,
         target: TargetId,
@@ -32,7 +38,7 @@ impl Watermark {
         boot: &[u8],
     ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
-        let path = directory.join(format!("{:016x}", target.0));
+        let path = path_of(directory, target);
         let surviving_token =
             fs::read(&path).ok().and_then(|saved| token_if_current(&saved, commit_sequence, boot));
         let token = surviving_token.unwrap_or_else(rand::random);
@@ -44,6 +50,10 @@ impl Watermark {
     pub fn save(&self, commit_sequence: u64) -> io::Result<()> {
         self.file.write_all_at(&commit_sequence.to_le_bytes(), 0)
     }
+}
+
+fn path_of(directory: &Path, target: TargetId) -> PathBuf {
+    directory.join(format!("{:016x}", target.0))
 }
 
 fn token_if_current(saved: &[u8], commit_sequence: u64, boot: &[u8]) -> Option<u64> {

@@ -10,7 +10,9 @@ use super::power::{Edit, Event, Image, Recorder};
 use super::*;
 use crate::Error;
 use crate::disk::PAGE_BYTES;
+use crate::disk::directory::Directory;
 use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
+use crate::index::Index;
 use crate::log::inline::BatchData;
 use crate::record::{Change, encode};
 
@@ -189,4 +191,73 @@ fn a_zeroed_sector_of_the_log_loses_nothing() {
         log.write_all_at(&[0; SECTOR_BYTES], sector * SECTOR_BYTES as u64).unwrap();
         assert_eq!(open(copy.path()).and_then(|drive| Contents::of(&drive)), expected, "sector {sector}");
     }
+}
+
+/// The size of one of the tree's pages in the file.
+const INDEX_PAGE_BYTES: usize = 9 * SECTOR_BYTES;
+
+/// Overwrites a few of many chunks, so that the tree writes leaves where their earlier versions were.
+fn overwrite_and_checkpoint(drive: &Drive, sequence: u64) {
+    (0..200).step_by(50).for_each(|index| write(drive, index, sequence, Patch::replace(10)).unwrap());
+    drive.engine.flush().unwrap();
+    drive.engine.checkpoint_beyond(0).unwrap();
+}
+
+fn drive_with_many_chunks(disk: Arc<dyn Disk>, path: &Path) -> Drive {
+    let drive = Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(256)).unwrap();
+    (0..200).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    (2..8).for_each(|sequence| overwrite_and_checkpoint(&drive, sequence));
+    drive
+}
+
+#[test]
+fn any_one_lost_page_of_a_checkpoint_is_harmless_or_damage() {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive = drive_with_many_chunks(disk.clone(), directory.path());
+    for sequence in 8..11 {
+        let first = disk.events.lock().len();
+        overwrite_and_checkpoint(&drive, sequence);
+        let (expected, events) = (Contents::of(&drive), disk.events.lock().clone());
+        let variants = without_one_page(&events, first, "index", INDEX_PAGE_BYTES);
+        assert!(variants.len() > 8);
+        for events in variants {
+            let found = contents_of(&image_of(&events));
+            assert!(found == expected || matches!(found, Err(Error::Damaged(_))), "old data");
+        }
+    }
+}
+
+/// The page cache hides a lost write until the page is read from the device again.
+#[test]
+fn a_lost_page_of_the_index_that_shows_while_the_drive_is_open_is_harmless_or_damage() {
+    for lost in 0.. {
+        let directory = scratch();
+        let drive = drive_with_many_chunks(Arc::new(RealDisk), directory.path());
+        let path = directory.path().join("index");
+        let before = fs::read(&path).unwrap();
+        overwrite_and_checkpoint(&drive, 8);
+        let (expected, after) = (Contents::of(&drive), fs::read(&path).unwrap());
+        let pages = before.chunks(INDEX_PAGE_BYTES).zip(after.chunks(INDEX_PAGE_BYTES));
+        let mut changed = (0..).step_by(INDEX_PAGE_BYTES).zip(pages).filter(|(_, (old, new))| old != new);
+        let Some((offset, (old, _))) = changed.nth(lost) else { return assert!(lost > 8) };
+        File::options().write(true).open(&path).unwrap().write_all_at(old, offset).unwrap();
+        let found = Contents::of(&drive);
+        assert!(found == expected || matches!(found, Err(Error::Damaged(_))), "old data");
+    }
+}
+
+/// The scrubber may yet repair a corrupt sector, but a sector of zeros may be one of many lost writes.
+#[test]
+fn verifying_the_index_tells_a_corrupt_sector_from_a_lost_one() {
+    let directory = scratch();
+    drop(drive_with_many_chunks(Arc::new(RealDisk), directory.path()));
+    let file = Directory::lock(Arc::new(RealDisk), directory.path()).unwrap().open("index").unwrap();
+    assert_eq!(Index::verify(&file), Ok(Ok(())));
+    let fill = |byte| {
+        let pages = vec![byte; file.length().unwrap() as usize - INDEX_PAGE_BYTES];
+        file.write(INDEX_PAGE_BYTES as u64, &pages).unwrap();
+        Index::verify(&file)
+    };
+    assert!(matches!(fill(1), Ok(Err(Error::Damaged(_)))));
+    assert!(matches!(fill(0), Err(Error::Damaged(_))));
 }
