@@ -27,6 +27,7 @@ use crate::client::Core;
 use crate::inode::Inode;
 use crate::locks::PendingUnlocks;
 use crate::session::{Identity, Session};
+use crate::write::record_dropped_writes;
 use crate::{Client, Error, Handle, OpenOptions, Result};
 
 impl Client {
@@ -48,6 +49,15 @@ impl Client {
         let file = self.core.handles.writable(handle)?;
         file.record_write_error(&Error::io("the mount's process died during a write"));
         self.core.lease(&file.inode, &mut file.inode.state.lock(), Want::Read).map_err(Error::for_open_file)
+    }
+
+    /// As [`Self::fail_interrupted_write`], for the write-back of a mapping. The stores have returned long ago, and the
+    /// kernel will not send them again, so they count as dropped writes.
+    pub fn fail_interrupted_write_back(&self, handle: Handle) -> Result<()> {
+        let inode = &self.core.handles.writable(handle)?.inode;
+        let error = Error::io("the mount's process died during the write-back of a mapping");
+        record_dropped_writes(inode, &mut inode.state.lock(), error);
+        self.fail_interrupted_write(handle)
     }
 }
 

@@ -38,6 +38,7 @@ use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
 pub use hedging::{Exemption, Hedging};
 pub(crate) use merge::finish_merging;
+pub(crate) use owner::record_dropped_writes;
 pub(crate) use owner_state::Owner;
 pub(crate) use pending_appends::PendingAppends;
 pub(crate) use range_leases::RangeLeases;

@@ -334,7 +334,7 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
 }
 
 /// Fails the open handles, and leaves the error for the next sync through any handle.
-pub(super) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
+pub(crate) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
     tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
     record_failure(state, error);
     state.errors.record_dropped_writes();

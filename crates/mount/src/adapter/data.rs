@@ -7,7 +7,7 @@ use catena_client::{
 };
 use rustix::io::{Errno, Result};
 
-use super::{AMBIGUOUS, Adapter, ToErrno};
+use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -131,7 +131,7 @@ impl Adapter {
         }
         let range = request.offset..request.offset.saturating_add(request.size.into());
         let (is_answered, is_ambiguous) = (Cell::new(false), Cell::new(false));
-        let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
+        let is_of_pages = is_write_back(&request);
         if is_of_pages {
             self.write_back(node, handle, request.offset, bytes)?;
         } else {
@@ -229,6 +229,7 @@ impl Adapter {
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
         }
+        self.check_may_copy_into(target)?;
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
@@ -264,9 +265,16 @@ impl Adapter {
                 break;
             }
         }
+        self.check_may_copy_into(target)?;
         if copied > 0 {
             self.files.note_growth(request.target_node, request.target_offset + copied);
         }
         Ok(WriteOut { size: copied as u32, _pad: 0 })
+    }
+
+    /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
+    /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
+    fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
+        if self.files.has_pages(target) { Err(Errno::OPNOTSUPP) } else { Ok(()) }
     }
 }

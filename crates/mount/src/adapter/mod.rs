@@ -28,7 +28,9 @@ use zerocopy::{Immutable, IntoBytes};
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
 use crate::calls::Call;
-use crate::fuse::abi::{BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
+use crate::fuse::abi::{
+    BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
+};
 use crate::fuse::{Device, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
@@ -178,6 +180,9 @@ impl Adapter {
     /// its caller does after the error.
     pub fn fence_inherited(&self, Request { header, mut arguments }: Request) -> Result<()> {
         let written = match header.opcode {
+            opcode::WRITE if is_write_back(&arguments.clone().take()?) => {
+                return self.client.fail_interrupted_write_back(Handle(arguments.take()?)).errno();
+            }
             opcode::WRITE | opcode::FALLOCATE => arguments.take()?,
             opcode::COPY_FILE_RANGE => arguments.take::<CopyFileRangeIn>()?.target,
             _ => return self.client.await_takeover(self.nodes.inode(header.node)).errno(),
@@ -254,6 +259,10 @@ fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
         opcode::LINK => Some(arguments.take()?),
         _ => None,
     })
+}
+
+fn is_write_back(write: &TransferIn) -> bool {
+    write.transfer_flags & WRITE_CACHE != 0
 }
 
 fn encode(value: impl IntoBytes + Immutable) -> Vec<u8> {

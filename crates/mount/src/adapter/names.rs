@@ -66,6 +66,7 @@ impl Adapter {
     }
 
     pub(super) fn link(&self, header: InHeader, parent: u64, node: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.write_back_stores(self.nodes.inode(node));
         self.entry(header, parent, name, |dentry| {
             self.client.link(self.nodes.inode(node), dentry.parent, name)
         })
@@ -212,6 +213,8 @@ impl Adapter {
         } else {
             self.client.last_found(to.parent, &to.name)
         };
+        let published = [moved, other.filter(|_| mode == RenameMode::Exchange)];
+        published.into_iter().flatten().for_each(|inode| self.write_back_stores(inode));
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
         self.approvals.request(header.uid, &[&from, &to], rename)?;
         match other {
@@ -221,6 +224,14 @@ impl Adapter {
         }
         moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
         Ok(Vec::new())
+    }
+
+    /// A rename or a link makes the file's writes durable, and the stores to its mappings are among them. Only a drop
+    /// makes the kernel write pages back.
+    fn write_back_stores(&self, inode: InodeId) {
+        if self.client.is_open_for_writing(inode) {
+            self.files.drop_pages(inode);
+        }
     }
 
     pub(super) fn opendir(&self, inode: InodeId) -> Result<Vec<u8>> {

@@ -73,6 +73,12 @@ impl Files {
         self.table.lock().iter().filter(|(_, file)| file.state().has_pages).map(|(&node, _)| node).collect()
     }
 
+    /// Whether any node of the file may have pages.
+    pub fn has_pages(&self, inode: InodeId) -> bool {
+        let table = self.table.lock();
+        self.nodes.all(inode).iter().any(|node| table.get(node).is_some_and(|file| file.state().has_pages))
+    }
+
     /// Chooses the FUSE node with which to answer `user`'s lookup of a file. `dentry` and `verified` are as for
     /// [`Nodes::select_node`].
     pub fn select_node(
