@@ -110,7 +110,7 @@ impl Session {
     /// Opens for reading what an ancestor of this process had open, whatever has become of its name.
     fn reopen(&self, python: Python<'_>, path: OsString, inode: u64) -> PyResult<Handle> {
         let handle = call(python, &path, || self.0.reader().open_to_read(InodeId(inode)))?;
-        Ok(Handle::new(self.0.clone(), handle, InodeId(inode), path, false))
+        Ok(Handle::new(self.0.clone(), handle, InodeId(inode), path))
     }
 
     fn stat(&self, python: Python<'_>, path: OsString, follow: bool) -> PyResult<Status> {
