@@ -112,7 +112,6 @@ def block_the_mount_on_a_page(lab):
     return load
 
 
-@known_issue("panic-hangs-the-mount")
 def test_the_mount_recovers_from_a_panic_during_a_page_fault(lab):
     lab.up()
     load = block_the_mount_on_a_page(lab)

@@ -171,6 +171,7 @@ impl Link {
         let (channel, (sender, events)) = (Arc::new(Channel::to_supervisor()?), sync_channel(1));
         forward_orders(channel.clone(), sender.clone())?;
         forward_signals(channel.clone())?;
+        exit_in_place_of_dumping_core()?;
         Ok(Self { channel, events, sender })
     }
 
@@ -223,6 +224,33 @@ fn forward_signals(channel: Arc<Channel>) -> std::io::Result<()> {
         }
     };
     std::thread::Builder::new().name("signals".into()).spawn(forward).map(drop)
+}
+
+/// Before it dumps core, the kernel waits for every thread to stop, even if core files are turned off. A thread that
+/// waits in the kernel for a page stops only once a successor has read that page, and none would ever start.
+fn exit_in_place_of_dumping_core() -> std::io::Result<()> {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+    extern "C" fn exit(signal: i32) {
+        signal_hook::low_level::exit(128 + signal)
+    }
+    for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ] {
+        // SAFETY: zeros are a valid `sigaction`, both pointers are valid for the calls, and the handler only calls
+        // `_exit`, which is async-signal-safe.
+        let status = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            if matches!(signal, SIGQUIT | SIGXCPU | SIGXFSZ) && action.sa_sigaction == libc::SIG_IGN {
+                continue;
+            }
+            // A thread whose stack has overflowed can run a handler only on its alternate stack.
+            (action.sa_sigaction, action.sa_flags) = (exit as *const () as usize, libc::SA_ONSTACK);
+            libc::sigaction(signal, &action, std::ptr::null_mut())
+        };
+        if status != 0 {
+            return Err(std::io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 /// Starts early, so that a wrong address stops a new process before it takes over. The client is added later.
