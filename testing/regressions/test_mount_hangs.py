@@ -142,7 +142,6 @@ def test_the_metrics_return_after_a_crash_during_a_page_fault(lab):
     expect(eventually(lambda: has_metrics(address), 20), "the metrics are not served 20 s after the crash")
 
 
-@known_issue("remount-hangs-the-mount-that-holds-its-program")
 def test_a_remount_with_a_program_on_the_mount_succeeds_or_is_refused(lab):
     lab.up()
     shutil.copy(lab.binary, lab.path(1, "catena"))
@@ -198,3 +197,10 @@ def test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains(lab):
     use_up_the_memory_for_reads()
     lab.do("resume", "meta-0")
     expect(read.outcome(25) == bytes(MIB), "the read of a hole still waits 25 s after meta came back")
+
+
+def test_a_remount_refuses_credentials_on_the_mount(lab):
+    lab.up(mounts=1)
+    credentials = shutil.copy(lab.flag("mount-0", "--credentials"), lab.path(0))
+    remount = lab.catena("remount", lab.path(0), "--", f"--credentials={credentials}", check=False)
+    expect(remount.status != 0 and "on the mount itself" in remount.stderr, f"the remount gives {remount}")

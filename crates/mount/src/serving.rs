@@ -2,11 +2,12 @@
 //! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
 
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, channel, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Interrupt};
 use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
@@ -19,7 +20,7 @@ use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::{Device, ReadAheadSetting, slots};
 use crate::memory::Memory;
-use crate::supervisor::protocol::{Channel, MountOptions, Order, RESTART, Report};
+use crate::supervisor::protocol::{Channel, MountOptions, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
 use crate::workers::Workers;
 use crate::{Config, metrics, root};
@@ -63,6 +64,9 @@ pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
         // Calls wait while the cluster cannot be reached, as they would have without the crash.
         config.client.wait_seconds = u32::MAX;
     }
+    if role == REPLACEMENT {
+        check_credentials_are_elsewhere(&config)?;
+    }
     let server = Server::start(config, settings, &link)?;
     link.report(Report::Serving {})?;
     loop {
@@ -77,6 +81,18 @@ pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
             Event::Failed(error) => return Err(error).context("cannot read from /dev/fuse"),
         }
     }
+}
+
+/// A process that is restarted after a crash reads its credentials while nobody serves the mount.
+fn check_credentials_are_elsewhere(config: &Config) -> Result<()> {
+    let credentials = &config.client.credentials;
+    let [theirs, mount] = [credentials, &config.mount_point].map(|path| Some(path.metadata().ok()?.dev()));
+    ensure!(
+        mount.is_none() || theirs != mount,
+        "{} is on the mount itself; keep credentials on a local file system",
+        credentials.display()
+    );
+    Ok(())
 }
 
 impl Server {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{Access, MemfdFlags};
 
 use super::protocol::{Channel, Order, RESTART, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 
@@ -43,8 +44,26 @@ impl Program {
 
     pub fn open(path: &Path, arguments: Vec<OsString>) -> Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let file = detach_from_fuse(file).with_context(|| format!("cannot copy {}", path.display()))?;
         Ok(Self { path: path.into(), file: Arc::new(file), arguments, settings: String::new() })
     }
+}
+
+/// Copies a program into memory if it is stored on a FUSE mount. That may be the mount which the program is to serve, and
+/// its page faults would then wait for itself.
+fn detach_from_fuse(mut program: File) -> std::io::Result<File> {
+    if rustix::fs::fstatfs(&program)?.f_type != libc::FUSE_SUPER_MAGIC {
+        return Ok(program);
+    }
+    rustix::fs::access(path_of(&program), Access::EXEC_OK)?;
+    let mut copy = File::from(rustix::fs::memfd_create("catena", MemfdFlags::CLOEXEC)?);
+    std::io::copy(&mut program, &mut copy)?;
+    // A file that is open for writing cannot be run.
+    File::open(path_of(&copy))
+}
+
+fn path_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
 /// What a serving process has done.
@@ -77,7 +96,7 @@ impl Process {
     /// Must be called on the main thread, because the process is killed when the thread that started it ends.
     pub fn start(program: Program, role: &str) -> Result<Self> {
         let (channel, theirs) = Channel::pair()?;
-        let mut command = Command::new(format!("/proc/self/fd/{}", program.file.as_raw_fd()));
+        let mut command = Command::new(path_of(&program.file));
         command.arg0(&program.path).args(&program.arguments).stdin(theirs);
         command.env(ROLE_VARIABLE, role).env_remove("NOTIFY_SOCKET");
         command.envs((role == RESTART).then_some((SETTINGS_VARIABLE, &program.settings)));
