@@ -132,7 +132,6 @@ def has_metrics(address):
         return False
 
 
-@known_issue("dead-process-keeps-the-metrics-port")
 def test_the_metrics_return_after_a_crash_during_a_page_fault(lab):
     lab.up()
     address = lab.flag("mount-0", "--metrics-listen")

@@ -124,7 +124,8 @@ fn serve_http(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> st
     config.monitor.serve(Identity { role: "manager", credentials, etcd_certificate }, move |encoder| {
         let status = latest.borrow().clone();
         metrics::measure(&leadership, status.as_deref(), encoder);
-    })
+    })?;
+    Ok(())
 }
 
 /// Runs the manager until SIGTERM, or until the future is dropped. It calls the leader from `endpoint`.

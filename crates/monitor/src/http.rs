@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +17,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 const MAX_CONNECTIONS: usize = 32;
+const MAX_PENDING_CONNECTIONS: i32 = 128;
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -41,14 +44,20 @@ type Router = Arc<dyn Fn(&str) -> Option<Document> + Send + Sync>;
 ///
 /// If the port is in use, the server waits for it in the background: a second mount on a host must not fail because it
 /// cannot serve metrics.
+///
+/// Returns a second descriptor of the socket. Whoever has it can free the port, with `shutdown`.
 pub fn serve(
     setting: &str,
     address: SocketAddr,
     find: impl Fn(&str) -> Option<Document> + Send + Sync + 'static,
-) -> io::Result<()> {
-    let socket = match std::net::TcpListener::bind(address) {
-        Ok(socket) => Some(socket),
-        Err(error) if error.kind() == io::ErrorKind::AddrInUse => None,
+) -> io::Result<OwnedFd> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    let second = socket.try_clone()?;
+    let is_listening = match listen(&socket, address) {
+        Ok(()) => true,
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => false,
         Err(error) => {
             let advice = "give one of this machine's own addresses, with a port above 1023";
             return Err(io::Error::other(format!("{setting} cannot be {address}: {error}; {advice}")));
@@ -58,14 +67,24 @@ pub fn serve(
     let setting = setting.to_owned();
     let work = move || {
         catena_wire::reset_priority();
-        let socket = socket.unwrap_or_else(|| await_port(&setting, address));
-        let Err(error) = runtime.block_on(accept(socket, Arc::new(find)));
+        if !is_listening {
+            await_port(&setting, &socket, address);
+        }
+        let Err(error) = runtime.block_on(accept(socket.into(), Arc::new(find)));
         tracing::error!(%address, %error, "cannot serve HTTP");
     };
-    std::thread::Builder::new().name("http".into()).spawn(work).map(drop)
+    std::thread::Builder::new().name("http".into()).spawn(work).map(|_| second)
 }
 
-fn await_port(setting: &str, address: SocketAddr) -> std::net::TcpListener {
+/// May be repeated. An earlier attempt may have bound the socket, and then lost the port to another process.
+fn listen(socket: &OwnedFd, address: SocketAddr) -> io::Result<()> {
+    if SocketAddr::try_from(net::getsockname(socket)?)?.port() == 0 {
+        net::bind(socket, &address)?;
+    }
+    Ok(net::listen(socket, MAX_PENDING_CONNECTIONS)?)
+}
+
+fn await_port(setting: &str, socket: &OwnedFd, address: SocketAddr) {
     let mut warn_at = Some(std::time::Instant::now() + WARN_AFTER);
     loop {
         std::thread::sleep(if warn_at.is_some() { RETRY_PAUSE / 20 } else { RETRY_PAUSE });
@@ -74,8 +93,8 @@ fn await_port(setting: &str, address: SocketAddr) -> std::net::TcpListener {
                 "another process listens on {address}; waiting for it, unless you change {setting}"
             );
         }
-        if let Ok(socket) = std::net::TcpListener::bind(address) {
-            return socket;
+        if listen(socket, address).is_ok() {
+            return;
         }
     }
 }

@@ -15,6 +15,7 @@ mod process;
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
 use catena_wire::Credentials;
@@ -42,12 +43,13 @@ pub struct Identity {
 
 impl Config {
     /// Serves `/metrics` for as long as the process lives. `measure` may take locks, but none that is held across I/O.
+    /// Returns the socket, as [`http::serve`] does.
     pub fn serve(
         self,
         identity: Identity,
         measure: impl Fn(&mut Encoder) + Send + Sync + 'static,
-    ) -> io::Result<()> {
-        let Some(address) = self.metrics_listen else { return Ok(()) };
+    ) -> io::Result<Option<OwnedFd>> {
+        let Some(address) = self.metrics_listen else { return Ok(None) };
         let process = process::Process::new(identity);
         http::serve("metrics-listen", address, move |path| {
             (path == "/metrics").then(|| {
@@ -60,5 +62,6 @@ impl Config {
                 }
             })
         })
+        .map(Some)
     }
 }

@@ -1,7 +1,7 @@
 //! A serving process: connects to the cluster, takes the mount over from its predecessor, and serves until its
 //! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, channel, sync_channel};
 use std::sync::{Arc, OnceLock};
@@ -111,8 +111,9 @@ impl Server {
             max_request_kib: config.max_request_kib,
         };
         let calls = Arc::new(Calls::default());
-        let measured = serve_metrics(&config, credentials, calls.clone())?;
-        link.report(Report::Prepared { options, settings, proc_id: proc_id() })?;
+        let measured = Arc::new(OnceLock::new());
+        let socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
+        link.report_with(Report::Prepared { options, settings, proc_id: proc_id() }, socket)?;
 
         let table = link.await_table()?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
@@ -192,7 +193,12 @@ impl Link {
     }
 
     fn report(&self, report: Report) -> Result<()> {
-        self.channel.send(&report, &[]).context("cannot reach the supervisor")
+        self.report_with(report, None)
+    }
+
+    fn report_with(&self, report: Report, descriptor: Option<OwnedFd>) -> Result<()> {
+        let descriptor = descriptor.as_ref().map(AsFd::as_fd);
+        self.channel.send(&report, descriptor.as_slice()).context("cannot reach the supervisor")
     }
 
     fn await_table(&self) -> Result<RecoveryTable> {
@@ -274,14 +280,12 @@ fn serve_metrics(
     config: &Config,
     credentials: Credentials,
     calls: Arc<Calls>,
-) -> Result<Arc<OnceLock<Client>>> {
-    let client = Arc::new(OnceLock::new());
-    let (measured, identity) =
-        (client.clone(), Identity { role: "mount", credentials, etcd_certificate: None });
+    measured: Arc<OnceLock<Client>>,
+) -> std::io::Result<Option<OwnedFd>> {
+    let identity = Identity { role: "mount", credentials, etcd_certificate: None };
     config.monitor.serve(identity, move |encoder| {
         measured.get().into_iter().for_each(|client| metrics::measure(&calls, client, encoder));
-    })?;
-    Ok(client)
+    })
 }
 
 fn proc_id() -> Option<u32> {

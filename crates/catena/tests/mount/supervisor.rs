@@ -27,7 +27,7 @@ fn blocked_in(call: libc::c_long, script: &str, path: &Path) -> Child {
 /// Returns once the mount has received this many requests that it has not answered.
 fn await_requests(lab: &Lab, count: usize) {
     let url = format!("/dev/tcp/{}", lab.plan().metrics_address(mount())).replace(':', "/");
-    let script = format!(r#"exec 3<>{url}; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; cat <&3"#);
+    let script = format!(r#"exec 3<>{url}; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; timeout 5 cat <&3"#);
     let metrics = || Command::new("bash").args(["-c", &script]).output().unwrap().stdout;
     eventually(|| String::from_utf8_lossy(&metrics()).contains(&format!("\ncatena_mount_calls {count}\n")));
 }
@@ -52,7 +52,8 @@ fn after_a_crash_a_read_in_flight_is_repeated_and_a_write_in_flight_fails() {
     assert_eq!(exit_of(&mut writer).code(), Some(libc::EIO));
 }
 
-/// The dead process has a thread that cannot exit until its successor has read the page.
+/// The dead process has a thread that cannot exit until its successor has read the page. On kernels that let a signal
+/// end the drop, `testing/regressions/test_mount_hangs.py` reaches that state through a `stat`.
 #[test]
 fn a_crash_while_a_page_is_being_both_read_and_dropped_does_not_hang() {
     let (lab, here, there) = lab();
@@ -61,17 +62,17 @@ fn a_crash_while_a_page_is_being_both_read_and_dropped_does_not_hang() {
     let map = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&File::open(&here).unwrap()).unwrap() };
     let servers = lab.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| lab.pause(server).unwrap());
-    std::thread::scope(|scope| {
-        let reader = scope.spawn(|| map[0]);
+    // The thread is not scoped, so that a failure here does not wait for it.
+    let reader = std::thread::spawn(move || (map[0], map));
+    await_requests(&lab, 1);
+    // Each successor begins by dropping the pages that it has inherited.
+    for _ in 0..2 {
+        lab.crash(mount()).unwrap();
         await_requests(&lab, 1);
-        // Each successor begins by dropping the pages that it has inherited.
-        for _ in 0..2 {
-            lab.crash(mount()).unwrap();
-            await_requests(&lab, 1);
-        }
-        servers.iter().for_each(|&server| lab.resume(server).unwrap());
-        assert_eq!(reader.join().unwrap(), 7);
-    });
+    }
+    servers.iter().for_each(|&server| lab.resume(server).unwrap());
+    eventually(|| reader.is_finished());
+    assert_eq!(reader.join().unwrap().0, 7);
 }
 
 #[test]

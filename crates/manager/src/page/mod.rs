@@ -58,6 +58,7 @@ pub fn serve(address: SocketAddr, endpoint: &Endpoint, latest: Latest) -> std::i
         };
         Some(Document { media_type, body })
     })
+    .map(drop)
 }
 
 impl Page {

@@ -6,7 +6,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Access, MemfdFlags};
+use rustix::net::Shutdown;
 
 use super::protocol::{Channel, Order, RESTART, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 
@@ -83,6 +84,8 @@ pub struct Process {
     channel: Channel,
     /// The reason from [`Report::Failed`].
     failure: Option<String>,
+    /// The sockets that it listens on. A thread that cannot exit would keep them open, and their ports from the successor.
+    sockets: Vec<OwnedFd>,
 }
 
 /// How a serving process ended.
@@ -101,7 +104,7 @@ impl Process {
         command.env(ROLE_VARIABLE, role).env_remove("NOTIFY_SOCKET");
         command.envs((role == RESTART).then_some((SETTINGS_VARIABLE, &program.settings)));
         let child = command.spawn().with_context(|| format!("cannot run {}", program.path.display()))?;
-        Ok(Self { program, proc_id: None, child: Some(child), channel, failure: None })
+        Ok(Self { program, proc_id: None, child: Some(child), channel, failure: None, sockets: Vec::new() })
     }
 
     /// If the process has died, the order is lost, and [`Self::next_event`] tells of the death.
@@ -128,7 +131,10 @@ impl Process {
                 self.failure = Some(reason);
                 None
             }
-            Ok((report, _)) => Some(Event::Reported(report)),
+            Ok((report, descriptors)) => {
+                self.sockets.extend(descriptors);
+                Some(Event::Reported(report))
+            }
             Err(_) => Some(Event::Ended),
         }
     }
@@ -141,6 +147,7 @@ impl Process {
     fn kill(&mut self) -> Option<ExitStatus> {
         let mut child = self.child.take()?;
         let _ = child.kill();
+        self.sockets.drain(..).for_each(|socket| _ = rustix::net::shutdown(socket, Shutdown::Both));
         loop {
             if let Some(outcome) = child.try_wait().transpose() {
                 return outcome.ok();

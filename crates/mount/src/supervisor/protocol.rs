@@ -60,6 +60,7 @@ pub enum Order {
 /// From a serving process to the supervisor.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// May carry the socket on which the process serves its metrics.
     Prepared {
         options: MountOptions,
         /// The text of the configuration file.
