@@ -11,6 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_SPARE_THREADS: usize = 1024;
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -30,6 +31,8 @@ struct State {
     max_threads: usize,
     /// When each running job began, earliest first.
     began: Vec<Instant>,
+    /// A thread could not be started, and a task will try again.
+    will_retry: bool,
 }
 
 impl ThreadPool {
@@ -48,7 +51,7 @@ impl ThreadPool {
         Arc::new(Self { name, on_thread_start, state, work: Condvar::new() })
     }
 
-    /// Queues a job and returns at once. Panics if the pool has no thread and the system refuses to start one.
+    /// Queues a job and returns at once. While the system refuses to start a thread, the job waits.
     pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
         state.queue.push_back(Box::new(job));
@@ -61,8 +64,15 @@ impl ThreadPool {
     pub fn resize(self: &Arc<Self>, max_threads: usize) {
         let mut state = self.state.lock();
         state.max_threads = max_threads;
-        for _ in 0..max_threads.saturating_sub(state.threads).min(state.queue.len()) {
-            self.add_thread(&mut state);
+        self.add_missing_threads(&mut state);
+    }
+
+    fn add_missing_threads(self: &Arc<Self>, state: &mut State) {
+        for _ in 0..state.max_threads.saturating_sub(state.threads).min(state.queue.len()) {
+            self.add_thread(state);
+            if state.will_retry {
+                break;
+            }
         }
     }
 
@@ -77,8 +87,20 @@ impl ThreadPool {
         let pool = self.clone();
         match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
             Ok(_) => state.threads += 1,
-            Err(error) => assert!(state.threads > 0, "cannot start a {} thread: {error}", self.name),
+            Err(_) if state.will_retry => {}
+            Err(error) => {
+                tracing::debug!("cannot start a {} thread: {error}", self.name);
+                state.will_retry = true;
+                crate::runtime().spawn(self.clone().retry());
+            }
         }
+    }
+
+    async fn retry(self: Arc<Self>) {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        let mut state = self.state.lock();
+        state.will_retry = false;
+        self.add_missing_threads(&mut state);
     }
 
     fn work(&self) {
@@ -101,11 +123,21 @@ impl ThreadPool {
     }
 }
 
-/// Starts one thread at the default priority, whatever the caller's is.
+/// Starts one thread at the default priority, whatever the caller's is. Waits while the system refuses to start one.
 pub fn spawn_at_default_priority(name: &str, work: impl FnOnce() + Send + 'static) {
-    let work = || {
-        crate::reset_priority();
-        work();
+    let work = Arc::new(Mutex::new(Some(work)));
+    let start = || {
+        let work = work.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            crate::reset_priority();
+            let work = work.lock().take();
+            work.expect("only one thread starts")();
+        })
     };
-    std::thread::Builder::new().name(name.into()).spawn(work).expect("the process can start threads");
+    if let Err(error) = start() {
+        tracing::warn!("cannot start a {name} thread, and will keep trying: {error}");
+        while start().is_err() {
+            std::thread::sleep(RETRY_PAUSE);
+        }
+    }
 }

@@ -1,10 +1,12 @@
 //! Calls that must end: slow work is not started again for ever, and a failed write blocks nobody.
 
+use std::process::Command;
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
 use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime, ROOT};
 use catena_lab::{Kind, Options};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cluster::*;
 use crate::sharing::while_watching;
@@ -192,4 +194,45 @@ fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
     let reader = File::open(&cluster.client(), "file");
     assert_eq!(reader.read(offset, 6), b"record");
     assert_eq!(reader.read(2 * MIB, 8), b"survivor");
+}
+
+/// The limit on tasks applies to a whole process, so the test runs itself in another.
+#[test]
+fn writes_wait_while_no_thread_can_be_started() {
+    const SETTINGS: &str = "CATENA_TEST_WITHOUT_THREADS";
+    let bytes = pattern(1, 2 * CHUNK);
+    let Ok(settings) = std::env::var(SETTINGS) else {
+        let cluster = Cluster::up();
+        let Config { credentials, managers, .. } = cluster.config();
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.args(["--exact", "progress::writes_wait_while_no_thread_can_be_started"]);
+        let output =
+            child.env(SETTINGS, format!("{} {}", managers[0], credentials.display())).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let client = cluster.client();
+        return ["owned", "shared"].into_iter().for_each(|name| assert_same(&load(&client, name), &bytes));
+    };
+    let (manager, credentials) = settings.split_once(' ').unwrap();
+    let connect =
+        || Client::connect(Config::new(credentials.into(), vec![manager.parse().unwrap()])).unwrap();
+    let hosts = [connect(), connect()];
+    let (owned, shared) =
+        (File::open(&hosts[0], "owned"), hosts.each_ref().map(|it| File::open(it, "shared")));
+    shared.iter().cycle().take(6).for_each(|file| file.write(0, &vec![0; bytes.len()]));
+
+    let limit = getrlimit(Resource::Nproc);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            sleep(Duration::from_secs(2));
+            setrlimit(Resource::Nproc, limit).unwrap();
+        });
+        // Root is exempt from the limit. For any other user this call fails, and is not needed.
+        // SAFETY: `setuid` touches no memory.
+        unsafe { libc::setuid(54329) };
+        setrlimit(Resource::Nproc, Rlimit { current: Some(1), ..limit }).unwrap();
+        for file in [&shared[0], &owned] {
+            file.write(0, &bytes);
+            file.sync();
+        }
+    });
 }

@@ -203,20 +203,23 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     Ok(reserved.extends)
 }
 
-/// Runs `work` on all items at once. The last item, which is usually the only one, runs on this thread.
+/// Runs `work` on all items at once. The last item, which is usually the only one, runs on this thread. So does an
+/// item for which no thread can be started.
 pub(crate) fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
     std::thread::scope(|scope| {
         let work = &work;
         let start = |item| {
             let interrupt = interrupt::current();
-            scope.spawn(move || interrupt.guard(|| work(item)))
+            std::thread::Builder::new()
+                .spawn_scoped(scope, move || interrupt.guard(|| work(item)))
+                .map_err(|_| item)
         };
         let threads: Vec<_> = others.iter().map(start).collect();
         let last = work(last);
         threads
             .into_iter()
-            .map(|thread| thread.join().expect("a write does not panic"))
+            .map(|thread| thread.map_or_else(work, |thread| thread.join().expect("a write does not panic")))
             .chain([last])
             .collect()
     })

@@ -156,7 +156,8 @@ fn probe_neighbour(server: &Server, address: SocketAddr, connections: usize) -> 
         let (lanes, deadline) = (LanePool::new(&endpoint), run.began + PROBE_TIMEOUT);
         std::thread::scope(|scope| {
             for _ in 0..connections {
-                scope.spawn(|| {
+                // Without a thread, the probe has one connection fewer.
+                let _ = std::thread::Builder::new().spawn_scoped(scope, || {
                     let mut lane = open(&lanes, address, deadline)?;
                     let outcome = exchange(&mut lane, asker, &progress.moved_bytes);
                     peers.retransmissions.count(address, &mut lane);
