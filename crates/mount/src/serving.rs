@@ -3,6 +3,7 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, channel, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -86,9 +87,10 @@ pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
 /// A process that is restarted after a crash reads its credentials while nobody serves the mount.
 fn check_credentials_are_elsewhere(config: &Config) -> Result<()> {
     let credentials = &config.client.credentials;
-    let [theirs, mount] = [credentials, &config.mount_point].map(|path| Some(path.metadata().ok()?.dev()));
+    let device = |path: &Path| Some(path.metadata().ok()?.dev());
+    let is_on_fuse = rustix::fs::statfs(credentials).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
     ensure!(
-        mount.is_none() || theirs != mount,
+        !is_on_fuse || device(credentials) != device(&config.mount_point),
         "{} is on the mount itself; keep credentials on a local file system",
         credentials.display()
     );
