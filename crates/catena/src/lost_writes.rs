@@ -75,7 +75,9 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn describe_possible(chain: &ChainId) -> String {
-    format!("Chain {chain} MAY have lost writes. It dropped some that only one drive had after an outage.")
+    format!(
+        "Chain {chain} MAY have lost writes. After an outage, it dropped some that only one drive had, or resumed from copies that may be behind."
+    )
 }
 
 fn describe(RolledBackChain { chain, preserved_on }: &RolledBackChain) -> String {

@@ -85,8 +85,7 @@ enum Command {
     /// Declare the chains with no surviving copy lost, so that calls on their files fail at once and the
     /// files can be deleted
     Abandon(abandon::Options),
-    /// Let chains serve from their last surviving replica, which may have lost writes in a reboot. Risks data
-    /// loss
+    /// Let chains serve from the copies that are up, which may lack their last writes. Risks data loss
     Trust(trust::Options),
     /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that
     /// has them

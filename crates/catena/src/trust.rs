@@ -1,46 +1,98 @@
-//! `catena trust`: lets unproven chains serve from their only surviving replica, at the risk of losing
-//! writes.
+//! `catena trust`: lets chains serve from the copies that are up, at the risk of losing the writes that only other
+//! drives have.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use catena_wire::manager::Admin;
+use catena_wire::manager::{Admin, Status, UnavailableChain, UnprovenChain};
 use serde_json::json;
 
 use crate::cluster::Address;
+use crate::status;
 use crate::terminal::{Output, plural};
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Trust the drives. If one was restored from a snapshot or ignored a flush, the acknowledged writes that
-    /// it lacks are lost
+    /// Trust the drives. If those of a chain were all restored from snapshots or ignored a flush, the acknowledged
+    /// writes that they lack are lost
     #[arg(long)]
     drives_are_current: bool,
+    /// Also use drives that left their chain while it went on taking writes. Those writes are lost, and applications
+    /// can read old data
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
-    let unproven = cluster.status()?.unproven;
+    let status = cluster.status()?;
+    let unproven = &status.unproven;
+    let unproven_ids = BTreeSet::from_iter(unproven.iter().map(|chain| chain.chain));
+    let older = status
+        .unavailable
+        .iter()
+        .filter(|it| !it.older_copies.is_empty() && !unproven_ids.contains(&it.chain));
+    let older = Vec::from_iter(older);
     let report = |trusted: bool, text: &str| {
-        options.output.report(&json!({ "trusted": trusted, "chains": unproven }), text)
+        options.output.report(&json!({ "trusted": trusted, "chains": unproven, "older": older }), text)
     };
-    if unproven.is_empty() {
-        return report(false, "No chain is waiting for a second holder, so there is nothing to decide.");
-    }
-    let count = plural(unproven.len() as u64, "chain");
-    let mut drives: Vec<_> = unproven.iter().map(|chain| chain.survivor.to_string()).collect();
-    drives.sort();
-    drives.dedup();
-    let survivors = format!("All that is left of {count} is on {}.", drives.join(", "));
-    if !options.drives_are_current {
-        report(false, &survivors)?;
-        bail!(
-            "nothing was changed. If no other holder will return, and none of those drives was restored from a copy, \
-             add --drives-are-current"
+    if unproven.is_empty() && older.is_empty() {
+        return report(
+            false,
+            "No chain is waiting for a drive to be trusted, so there is nothing to decide.",
         );
     }
-    cluster.order(Admin::Trust(unproven.iter().map(|chain| chain.chain).collect()))?;
-    report(true, &format!("{survivors}\nThose copies serve again."))
+    let findings = [describe_unproven(unproven), describe_older(&status, &older)].concat().join("\n");
+    let trusts_holders = options.drives_are_current && !unproven.is_empty();
+    if !trusts_holders && !options.accept_data_loss {
+        report(false, &findings)?;
+        let flag = if unproven.is_empty() { "--accept-data-loss" } else { "--drives-are-current" };
+        bail!("nothing was changed. If no drive with later writes will return, add {flag}");
+    }
+    let mut count = unproven.len();
+    cluster.order(Admin::Trust(unproven_ids.into_iter().collect()))?;
+    if options.accept_data_loss && !older.is_empty() {
+        cluster.order(Admin::TrustOlderCopies(older.iter().map(|chain| chain.chain).collect()))?;
+        count += older.len();
+    }
+    report(true, &format!("{findings}\nBrought {} back.", plural(count as u64, "chain")))
+}
+
+fn describe_unproven(chains: &[UnprovenChain]) -> Vec<String> {
+    let count = |count: usize| plural(count as u64, "chain");
+    let survivors = names(chains.iter().map(|chain| chain.survivor.to_string()));
+    let awaited = names(chains.iter().flat_map(|chain| &chain.waiting_for).map(ToString::to_string));
+    let behind = chains.iter().filter(|chain| chain.is_behind).count();
+    let lines = [
+        (!chains.is_empty()).then(|| format!("{} would serve from {survivors}.", count(chains.len()))),
+        (!awaited.is_empty()).then(|| format!("Later writes may be on {awaited}.")),
+        (behind > 0).then(|| {
+            format!(
+                "The last writes to {} may be missing: the drives that are up have lost writes, or left the chain \
+                 while a write was unfinished.",
+                count(behind)
+            )
+        }),
+    ];
+    lines.into_iter().flatten().collect()
+}
+
+fn describe_older(status: &Status, chains: &[&UnavailableChain]) -> Vec<String> {
+    let drives =
+        chains.iter().flat_map(|chain| &chain.older_copies).map(|&id| status::drive_name(status, id));
+    let line = format!(
+        "All that is left of {} is older copies, on {}. They lack whatever was written after they left, and only \
+         --accept-data-loss uses them.",
+        plural(chains.len() as u64, "chain"),
+        names(drives)
+    );
+    Vec::from_iter((!chains.is_empty()).then_some(line))
+}
+
+fn names(drives: impl Iterator<Item = String>) -> String {
+    Vec::from_iter(BTreeSet::from_iter(drives)).join(", ")
 }

@@ -131,7 +131,13 @@ impl Replica {
     pub(crate) fn continue_join(&mut self, step: &mut Step) {
         let Some(mut join) = self.per_version.join.take() else { return };
         self.start_fetches(&mut join);
-        if join.wanted.len() < self.limits.page_chunks && join.listing.is_none() && !join.compared_all {
+        // The request after the last page gets the heirs dropped, so it waits until the rest has been copied.
+        let has_room = if self.keeps_heirs_during_copy() {
+            join.wanted.is_empty() && join.fetching.is_empty()
+        } else {
+            join.wanted.len() < self.limits.page_chunks
+        };
+        if has_room && join.listing.is_none() && !join.compared_all {
             join.listing = Some(join.new_request());
         }
         self.ask_source(step, &mut join);

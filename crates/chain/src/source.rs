@@ -33,13 +33,14 @@ impl Replica {
         // A write from an earlier chain version may have been committed, and read, without the joiner.
         // The joiner must not finish its last pass until it has those.
         let uncertain = self.pending.values().any(|pending| pending.state.version.chain < self.chain.version);
-        let is_live = self.chain.live_joiner().is_some();
-        self.per_version.blocked_by_heirs |= is_live && uncertain && self.is_frozen();
-        if (is_live && uncertain) || !self.is_fit_source() {
+        let must_not_finish = uncertain && self.chain.live_joiner().is_some();
+        let may_list = self.is_fit_source() && (!must_not_finish || self.keeps_heirs_during_copy());
+        let chunks = if may_list { step.index.list(after, self.limits.page_chunks) } else { Vec::new() };
+        if !may_list || must_not_finish && chunks.is_empty() {
+            self.per_version.blocked_by_heirs |= must_not_finish && self.is_frozen();
             return self.send(step, joiner, Message::Working);
         }
-        let chunks = step.index.list(after, self.limits.page_chunks);
-        let is_last = chunks.len() < self.limits.page_chunks;
+        let is_last = chunks.len() < self.limits.page_chunks && !must_not_finish;
         let end = chunks.last().filter(|_| with_digests && !is_last).map(|(chunk, _)| *chunk);
         let digests = end.map_or_else(Vec::new, |end| step.index.digests(Some(end), self.limits.page_chunks));
         self.send(step, joiner, Message::Page { nonce, chunks, is_last, digests });
@@ -50,15 +51,17 @@ impl Replica {
         let pending = self.pending.get(&chunk).map(|pending| pending.state.version);
         let is_live = self.chain.live_joiner().is_some();
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
-        let is_blocked = is_live && pending.is_some() && self.is_frozen();
+        let is_blocked = is_live && pending.is_some() && self.is_frozen() && !self.keeps_heirs_during_copy();
         self.per_version.blocked_by_heirs |= is_blocked;
         if is_blocked || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
-        // Commits are recorded lazily, so even an orphan may be an acknowledged write that this drive has lost.
-        if self.chain.unreconciled.contains(&joiner.target) && have.max(orphan) > committed.max(pending) {
+        // Commits are recorded lazily, so even an orphan may be an acknowledged write that this drive has lost. But
+        // an unreconciled replica that is not yet live is an old copy, whose orphan the chain may have dropped long ago.
+        let is_unreconciled = self.chain.unreconciled.contains(&joiner.target);
+        if is_unreconciled && have.max(orphan.filter(|_| is_live)) > committed.max(pending) {
             return self.send(step, joiner, Message::Behind { nonce, chunk });
         }
         let is_ancestor = |old: &Version| state.as_ref().is_some_and(|it| it.changed_since(*old).is_some());
@@ -67,7 +70,7 @@ impl Replica {
         }
         // The joiner commits before the tail does, so it can be one version ahead.
         let is_current = orphan.is_none() && have.is_some() && (have == committed || have == pending);
-        let left_for_live_pass = pending.is_some() && !is_live;
+        let left_for_live_pass = pending.is_some() && !is_live && !(is_unreconciled && orphan.is_some());
         if is_current || left_for_live_pass {
             return self.send(step, joiner, Message::Keep { nonce, chunk });
         }
@@ -82,6 +85,14 @@ impl Replica {
             version,
             urgent,
         });
+    }
+
+    /// Whether the joiner copies all that is committed before the only member asks for the heirs to be dropped. A
+    /// spare may copy for many minutes, in which an heir can still take over. The next chain version starts another
+    /// pass, which fetches what the member commits then.
+    pub(crate) fn keeps_heirs_during_copy(&self) -> bool {
+        let is_holder = |id| self.chain.heirs.contains(id) || self.chain.unreconciled.contains(id);
+        self.is_frozen() && self.chain.joiner.as_ref().is_some_and(|joiner| !is_holder(&joiner.member.target))
     }
 
     fn is_fit_source(&self) -> bool {

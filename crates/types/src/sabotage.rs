@@ -73,6 +73,14 @@ bugs! {
     RecentCopyTrusted,
     /// The first holder back from an outage serves reads alone, though it cannot prove that it is current.
     LoneSurvivorTrusted,
+    /// A chain resumes once two holders agree, though neither can prove that it is current.
+    TwoUnprovenTrusted,
+    /// A holder vouches for an outage by having lost nothing since it rejoined after that outage.
+    LateProofAccepted,
+    /// An heir that was dropped counts for no more than a member that was evicted long ago.
+    DroppedHeirForgotten,
+    /// So does an old copy, even if no better one is left.
+    OldCopyForgotten,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A hung member stays in a chain that has only one other.
@@ -131,7 +139,15 @@ impl Bug {
     /// Those that the checks of snapshots on a real cluster must catch.
     pub const FOR_CHAOS: &[Self] = &[Self::SnapshotChunkFreed, Self::FrozenChunkPatched];
 
-    /// Those that meta's own simulation must catch. `catena-sim` must catch those in neither list.
+    /// Those that `catena-sim` must catch in its seeds with an outage.
+    pub const FOR_OUTAGES: &[Self] = &[
+        Self::TwoUnprovenTrusted,
+        Self::LateProofAccepted,
+        Self::DroppedHeirForgotten,
+        Self::OldCopyForgotten,
+    ];
+
+    /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.
     pub const FOR_META_SIMULATION: &[Self] = &[
         Self::CancelledAppendsUnfenced,
         Self::UnwrittenAppendPublished,

@@ -297,13 +297,16 @@ pub enum Admin {
     Abandon(Vec<ChainId>),
     /// Takes the cluster to this era, unless it is there or further. Comes before a volume is restored.
     AdvanceEra(Era),
-    /// Lets unproven chains serve from their only replica. If that replica lost its last writes, acknowledged data is
-    /// lost.
+    /// Lets unproven chains serve from the replicas that are up. If those have all lost their last writes,
+    /// acknowledged data is lost.
     Trust(Vec<ChainId>),
     /// Decides what becomes of chains that have lost writes, and ends their alert.
     Resolve(Vec<ChainId>, Resolution),
     /// Raises the format level to this one, for good. Refused unless every node is known to work at it.
     Finalise(FormatLevel),
+    /// Brings unavailable chains back from their [`UnavailableChain::older_copies`]. The writes that those lack are
+    /// lost.
+    TrustOlderCopies(Vec<ChainId>),
 }
 
 /// What the operator wants of a chain that has lost writes.
@@ -327,13 +330,19 @@ pub struct RolledBackChain {
     pub preserved_on: Vec<Drives>,
 }
 
-/// A chain that serves nothing, because its only holder that is up may have lost the last writes before an outage.
+/// A chain that serves nothing, because no drive that is up can prove that it has the last writes before an outage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnprovenChain {
     /// The chain's identifier.
     pub chain: ChainId,
-    /// The drive of that holder.
+    /// The drive that the chain would serve from.
     pub survivor: Drives,
+    /// The drives that may have later writes, and are down, hung or unable to join.
+    #[serde(default)]
+    pub waiting_for: Vec<Drives>,
+    /// The survivor is known to have lost writes, or the chain committed some without it.
+    #[serde(default)]
+    pub is_behind: bool,
 }
 
 /// One drive of a server, or all of them.
@@ -375,7 +384,7 @@ pub struct Status {
     pub chains: ChainHealth,
     /// Chains that serve nothing until one of their last holders returns.
     pub unavailable: Vec<UnavailableChain>,
-    /// Chains that wait for a second replica, or for `catena trust`.
+    /// Chains that wait for their other holders, or for `catena trust`.
     pub unproven: Vec<UnprovenChain>,
     /// Chains that have lost acknowledged writes.
     pub rolled_back: Vec<RolledBackChain>,
@@ -491,6 +500,9 @@ pub struct UnavailableChain {
     pub chain: ChainId,
     /// Any one of these targets would bring the chain back. If there are none, its data is lost.
     pub waiting_for: Vec<TargetId>,
+    /// The drives that are up and have chunks of the chain, but may lack its later writes.
+    #[serde(default)]
+    pub older_copies: Vec<TargetId>,
 }
 
 /// Background work that is under way.

@@ -13,7 +13,7 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first seed to run.
+    /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Run just this seed.

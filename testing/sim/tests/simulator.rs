@@ -1,12 +1,15 @@
 //! A short campaign, and the proof that the checks can fail.
 
 use catena_sim::exhaustive::{QUICK_SCENES, explore};
-use catena_sim::seeded::{Path, campaign, run};
+use catena_sim::seeded::{FIRST_OUTAGE_SEED, Path, campaign, run};
 
 #[test]
 fn some_hundreds_of_seeds_pass_and_take_every_path() {
-    let sum = campaign(0..600, 2);
+    let mut sum = campaign(0..600, 2);
     assert_eq!(sum.failures, []);
+    let outages = campaign(FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + 400, 2);
+    assert_eq!(outages.failures, []);
+    sum.coverage.merge(&outages.coverage);
     let untaken: Vec<_> = Path::ALL.iter().filter(|&&path| sum.coverage.count(path) == 0).collect();
     assert!(untaken.is_empty(), "never reached: {untaken:?}");
 }
@@ -47,7 +50,9 @@ mod planted {
             .iter()
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
         {
-            let caught = with(bug, || (0..10_000).find_map(|seed| Some((seed, run(seed, false).err()?))));
+            let first = if Bug::FOR_OUTAGES.contains(&bug) { FIRST_OUTAGE_SEED } else { 0 };
+            let caught =
+                with(bug, || (first..first + 10_000).find_map(|seed| Some((seed, run(seed, false).err()?))));
             let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
             println!("{bug:?}: seed {seed}: {violation:.120}");
             assert!(run(seed, false).is_ok(), "seed {seed} fails without {bug:?} too");

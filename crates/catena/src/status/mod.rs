@@ -10,7 +10,7 @@ use catena_types::ChainId;
 use catena_wire::manager::{Health, Status};
 use catena_wire::meta::{Reply, Request, VolumeId};
 use catena_wire::runtime;
-pub use render::{losses, progress};
+pub use render::{drive_name, losses, progress};
 use serde::Serialize;
 
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT, volumes};

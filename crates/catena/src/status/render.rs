@@ -167,10 +167,13 @@ pub fn troubled_drives(status: &Status) -> Vec<String> {
 fn unavailable_chains(status: &Status) -> Vec<String> {
     let lines = status.unavailable.iter().map(|chain| {
         let holders: Vec<_> = chain.waiting_for.iter().map(|target| drive_name(status, *target)).collect();
-        if holders.is_empty() {
-            format!("{}: every copy is lost", chain.chain)
-        } else {
-            format!("{}: waiting for {}", chain.chain, holders.join(" or "))
+        let copies: Vec<_> = chain.older_copies.iter().map(|target| drive_name(status, *target)).collect();
+        let older = format!("an older copy is on {}: see `catena trust`", copies.join(" and "));
+        match (holders.is_empty(), copies.is_empty()) {
+            (true, true) => format!("{}: every copy is lost", chain.chain),
+            (true, false) => format!("{}: {older}", chain.chain),
+            (false, true) => format!("{}: waiting for {}", chain.chain, holders.join(" or ")),
+            (false, false) => format!("{}: waiting for {}; {older}", chain.chain, holders.join(" or ")),
         }
     });
     lines.collect()

@@ -286,7 +286,7 @@ fn a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first() {
     cluster.assert_holds(&files);
 }
 
-/// Servers 0 and 1 lose the last writes in an outage, and resume without server 2. Returns the files as written.
+/// Servers 0 and 1 lose the last writes in an outage, and the operator lets them resume without server 2. Returns the files as written.
 fn roll_two_servers_back(cluster: &Cluster) -> Vec<Vec<u8>> {
     let client = cluster.client();
     let backup = |node: Node| cluster.directory().root().join(format!("backup-{node}"));
@@ -314,6 +314,13 @@ fn roll_two_servers_back(cluster: &Cluster) -> Vec<Vec<u8>> {
         copy_directory(&backup(node), &cluster.directory().data(node));
         cluster.start(node).unwrap();
     }
+    eventually("the two have been compared, and wait for the third", || {
+        cluster.status().is_ok_and(|it| {
+            let memberships: u32 = it.targets().map(|target| target.chains).sum();
+            it.unproven.len() == it.chains.total as usize && memberships == 2 * it.chains.total
+        })
+    });
+    assert!(cluster.run("trust", &["--drives-are-current"]).status.success());
     eventually("the two serve", || cluster.status().is_ok_and(|it| it.chains.degraded == it.chains.total));
     files
 }

@@ -175,6 +175,27 @@ fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
 }
 
 #[test]
+fn a_spare_copies_all_that_is_committed_before_the_heirs_are_dropped() {
+    let mut rig = chain_holding("old");
+    (1..20).for_each(|index| _ = rig.put((2, index), chunk(index), "other"));
+    rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+    rig.put((1, 2), CHUNK, "new");
+    rig.drives[3].is_stalled = true;
+    rig.publish(&[0], Some((3, Live)), &[1, 2]);
+    rig.release();
+    assert_eq!(rig.notes(0), []);
+    rig.drives[3].is_stalled = false;
+    rig.run();
+    assert_eq!(rig.drives[3].committed.len(), 20);
+    assert_eq!((rig.notes(0), rig.notes(3)), (vec![Note::BlockedByHeirs], vec![]));
+    rig.publish(&[0], Some((3, Live)), &[]);
+    rig.pass(Duration::from_secs(1));
+    assert_eq!(rig.notes(3), [Note::CaughtUp]);
+    rig.publish(&[0, 3], None, &[]);
+    assert_eq!(rig.read(3), data("new"));
+}
+
+#[test]
 fn a_returning_member_copies_only_what_it_missed() {
     let mut rig = Rig::new();
     for index in 0..700 {

@@ -1,9 +1,9 @@
 //! Detects that the replicas which brought a chain back had all lost writes, and protects the copy that has
 //! them.
 //!
-//! After an outage a chain resumes once two holders agree (`reconcile`). Both may have lost their last
-//! writes, if their drives ignore flushes. So the chain records its newest version at that moment, and the
-//! former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
+//! After an outage a chain resumes without some of its copies if a holder has proved itself, or if the operator says
+//! so (`reconcile`, `trust`). The operator may be wrong. So the chain records its newest version at that moment, and
+//! the former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
 //! copy, until it has reported its own newest version.
 //!
 //! A replica commits a version only after every member has it on disk. So an absentee that has committed a
@@ -12,8 +12,8 @@
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
 //! A chain that is unproven after a further outage cannot tell whether it has taken a write since: its one
-//! member may have lost exactly those writes. The absentee lacks them too, so it waits until a second holder
-//! or the operator validates the chain.
+//! member may have lost exactly those writes. The absentee lacks them too, so it waits until the chain is no
+//! longer unproven.
 //!
 //! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the
 //! first case, and dropped in the second. It may have been acknowledged all the same, so the chain then
@@ -37,7 +37,7 @@ impl Planner {
         chain.members.iter().filter_map(|membership| self.newest_on(membership.target, chain.id)).max()
     }
 
-    fn newest_on(&self, target: TargetId, chain: ChainId) -> Option<Version> {
+    pub(super) fn newest_on(&self, target: TargetId, chain: ChainId) -> Option<Version> {
         let inventory = self.fleet.targets[&target].report.inventory.as_ref()?;
         Some(inventory.get(&chain).map(|chain_inventory| chain_inventory.highest).unwrap_or_default())
     }
@@ -48,7 +48,7 @@ impl Planner {
         let unreconciled = chain.unreconciled.iter().map(|membership| membership.target);
         for target in Vec::from_iter(unreconciled.chain(chain.former.iter().copied())) {
             let is_known = chain.members_and_joiner().any(|membership| membership.target == target)
-                || chain.absentees.iter().any(|absentee| absentee.target == target);
+                || chain.has_absentee(target);
             if !is_known && !self.fleet.is_retired(&self.fleet.targets[&target]) {
                 let was_holder = chain.is_unreconciled(target);
                 chain.absentees.push(Absentee { target, resumed_at, was_holder, stage: Away });
@@ -62,6 +62,10 @@ impl Planner {
         chain.has_lost_writes &= resolution.is_none();
         chain.may_have_lost_writes &= resolution.is_none();
         for absentee in std::mem::take(&mut chain.absentees) {
+            if absentee.is_former_holder() {
+                chain.absentees.push(absentee);
+                continue;
+            }
             let stage = self.next_stage(chain, absentee, resolution);
             if stage != Some(absentee.stage) || stage == Some(Merging) {
                 self.readmit_absentee(chain, absentee, stage);
@@ -83,7 +87,7 @@ impl Planner {
             return None;
         }
         match (absentee.stage, resolution) {
-            (Away, _) if self.fleet.is_up(target) => self.evaluate_return(chain, absentee),
+            (Away, _) if self.is_usable(absentee.target) => self.evaluate_return(chain, absentee),
             (Diverged, Some(Resolution::Merge)) => Some(Merging),
             (Diverged, Some(Resolution::Discard)) => None,
             (Away | Diverged, _) => Some(absentee.stage),
@@ -132,8 +136,9 @@ impl Planner {
     fn could_merge(&self, chain: &ChainRecord, target: TargetId) -> bool {
         let unreconciled = vec![self.fleet.membership(target)];
         let merging = ChainRecord { unreconciled, absentees: Vec::new(), ..chain.clone() };
-        let target = &self.fleet.targets[&target];
-        !chain.is_suspect && self.fleet.is_up(target) && self.is_acceptable_joiner(&merging, target)
+        !chain.is_suspect
+            && self.is_usable(target)
+            && self.is_acceptable_joiner(&merging, &self.fleet.targets[&target])
     }
 
     fn awaits_reconciliation(&self, chain: &ChainRecord, target: TargetId) -> bool {
@@ -209,14 +214,15 @@ impl Planner {
         let names = named.join(", ") + if count > NAMED_CHAINS { " and others" } else { "" };
         (count > 0).then(|| {
             format!(
-                "Writes MAY have been lost on {count} chains ({names}): a drive that returned late from an outage held \
-                 writes that the others lacked. They were unfinished, unless those drives ignore flushes or were \
-                 restored from snapshots. Check that, and the files written just before the outage. Run `catena lost-writes`."
+                "Writes MAY have been lost on {count} chains ({names}): they resumed from copies that may be behind, \
+                 or a drive that returned late from an outage held writes that the others lacked. Check that the drives \
+                 honour flushes and were not restored from snapshots, and check the files written just before the \
+                 outage. Run `catena lost-writes`."
             )
         })
     }
 
-    fn drive_of(&self, target: TargetId) -> Drives {
+    pub(super) fn drive_of(&self, target: TargetId) -> Drives {
         let server = self.fleet.host(target).record.name.clone();
         Drives { server, drive_number: Some(self.fleet.targets[&target].record.drive_number) }
     }

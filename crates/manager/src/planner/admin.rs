@@ -5,12 +5,15 @@
 //! it has lost from one that was never written. New chains take its place as the table grows.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{Admin, Drives, Response};
 
 use super::fleet::Target;
+use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Key, Record, TargetRecord};
+use super::trust::Trusted;
 use super::{Batch, Planner};
 
 impl Planner {
@@ -22,7 +25,8 @@ impl Planner {
             Admin::Undrain(drives) => self.intend(drives, Intent::Serve),
             Admin::Forget(drives) => self.intend(drives, Intent::Forget),
             Admin::Abandon(chains) => self.abandon(chains),
-            Admin::Trust(chains) => Ok(self.trust(chains)),
+            Admin::Trust(chains) => Ok(self.trust(chains, Trusted::Holders)),
+            Admin::TrustOlderCopies(chains) => Ok(self.trust(chains, Trusted::OlderCopies)),
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
             Admin::Finalise(level) => self.finalise(*level),
@@ -40,7 +44,10 @@ impl Planner {
                 .members
                 .iter()
                 .filter(|membership| membership.target != id && self.fleet.is_serving(**membership));
-            let is_needed = chain.has_member(id) || chain.has_heir(id) || chain.is_unreconciled(id);
+            let is_needed = chain.has_member(id)
+                || chain.has_heir(id)
+                || chain.is_unreconciled(id)
+                || chain.has_former_holder(id);
             let has_enough = chain.unreconciled.is_empty() && others.count() >= usize::from(chain.min_copies);
             !chain.protects(id) && (!is_needed || has_enough)
         };
@@ -59,12 +66,7 @@ impl Planner {
     fn abandon(&mut self, chains: &[ChainId]) -> Result<Response, String> {
         for &id in chains {
             let chain = &self.table.get(id).ok_or_else(|| format!("there is no chain {id}"))?.record;
-            if let Some(holder) = self.holder_not_down(chain) {
-                let server = &self.fleet.host(holder).record.name;
-                return Err(format!(
-                    "chain {id} is not lost: {server} holds it, and is not known to be down"
-                ));
-            }
+            self.check_lost(chain)?;
         }
         let left: Vec<_> = chains.iter().filter(|id| !self.table.abandoned.contains(id)).collect();
         self.abandoning.extend(left.iter().copied());
@@ -72,10 +74,27 @@ impl Planner {
         Ok(if left.is_empty() { Response::Done } else { Response::NotYet })
     }
 
-    /// A holder that may yet bring the chain back without the operator's help.
-    pub(super) fn holder_not_down(&self, chain: &ChainRecord) -> Option<TargetId> {
-        let holders = chain.holders().filter(|&membership| !self.fleet.is_old_copy(membership));
-        holders.map(|membership| membership.target).find(|id| !self.is_down(&self.fleet.targets[id]))
+    /// Fails if a holder may yet bring the chain back, by itself or after `catena trust`.
+    pub(super) fn check_lost(&self, chain: &ChainRecord) -> Result<(), String> {
+        let id = chain.id;
+        let holders = chain.holders().chain(self.uncompared_holders(chain));
+        let mut holders = holders.filter(|&membership| !self.fleet.is_old_copy(membership));
+        if let Some(holder) = holders.find(|it| !self.is_down(&self.fleet.targets[&it.target])) {
+            let server = &self.fleet.host(holder.target).record.name;
+            return Err(format!("chain {id} is not lost: {server} holds it, and is not known to be down"));
+        }
+        match self.last_resorts(chain, Trusted::Holders).first() {
+            Some(&copy) => {
+                Err(format!("chain {id} is not lost: {} has a copy; see `catena trust`", self.drive_of(copy)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the drive is hung. Only so many drives get a verdict at a time, so a long stall counts too.
+    pub(super) fn is_stalled(&self, target: &Target) -> bool {
+        self.suspects.verdict_on(target) == Some(Verdict::Stalled)
+            || Duration::from_micros(target.report.stalled_us) > self.settings.lease * 5
     }
 
     pub(super) fn is_down(&self, target: &Target) -> bool {
@@ -156,9 +175,10 @@ impl Planner {
         match chains.find(|chain| {
             chain.holders().any(|membership| membership.target == id)
                 && !chain.members.iter().any(|&membership| self.fleet.is_serving(membership))
+                && !self.uncompared_holders(chain).any(|it| self.fleet.is_up(&self.fleet.targets[&it.target]))
         }) {
             Some(chain) => Err(format!(
-                "{drives} may hold the last copy of chain {}; bring it back, or see `catena abandon`",
+                "{drives} may hold the last copy of chain {}; bring it back, or see `catena trust` and `catena abandon`",
                 chain.id
             )),
             None => Ok(()),

@@ -64,10 +64,12 @@ impl Planner {
             }
             if self.must_drop(chain, membership) {
                 chain.joiner = None;
-            } else if is_steady && !outcome.changed && self.fleet.has_noted(membership, chain, Note::CaughtUp)
-            {
+            } else if is_steady && !outcome.changed && self.has_finished_pass(chain, membership, stage) {
                 self.advance_joiner(chain, membership, stage);
-            } else if stage == JoinStage::Copying && !chain.has_enough_to_write() {
+            } else if stage == JoinStage::Copying
+                && !chain.has_enough_to_write()
+                && !self.must_copy_first(chain, membership.target)
+            {
                 chain.joiner = Some((membership, JoinStage::Live));
             }
         }
@@ -78,7 +80,7 @@ impl Planner {
         if !is_steady {
             return;
         }
-        if chain.members.len() < copies {
+        if chain.members.len() < copies || chain.is_suspect {
             self.repair(chain);
         } else if chain.members.len() == copies && chain.joiner.is_none() {
             self.start_move(chain, emptiest);
@@ -95,6 +97,18 @@ impl Planner {
 
     fn is_endangered(&self, chain: &ChainRecord) -> bool {
         !chain.has_enough_to_write() || chain.members.len() + 1 < usize::from(self.settings.copies)
+    }
+
+    /// A live joiner that is ahead takes the chain over instead (`membership`).
+    fn has_finished_pass(&self, chain: &ChainRecord, joiner: Membership, stage: JoinStage) -> bool {
+        self.fleet.has_noted(joiner, chain, Note::CaughtUp)
+            || stage == JoinStage::Copying && self.fleet.has_noted(joiner, chain, Note::Ahead)
+    }
+
+    /// Whether the target begins in the background although the chain has no writes to slow down. An old copy may hold
+    /// staged versions that the chain has since dropped, and only the background pass replaces those.
+    fn must_copy_first(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        chain.unreconciled.iter().any(|&replica| replica.target == target && self.fleet.is_old_copy(replica))
     }
 
     fn must_drop(&self, chain: &ChainRecord, joiner: Membership) -> bool {
@@ -143,6 +157,7 @@ impl Planner {
             return;
         }
         chain.joiner = None;
+        self.count_comparison(chain, membership.target);
         chain.members.push(membership);
         chain.heirs.clear();
         let is_fully_replicated = chain.members.len() >= usize::from(self.settings.copies);
@@ -151,11 +166,14 @@ impl Planner {
 
     fn repair(&self, chain: &mut ChainRecord) {
         let former = || chain.former.iter().map(|target| &self.fleet.targets[target]);
-        let returned = former().find(|target| self.can_join(chain, target));
+        let unreconciled = chain.unreconciled.iter().map(|replica| &self.fleet.targets[&replica.target]);
+        let returned = former().chain(unreconciled).find(|target| self.can_join(chain, target));
         let choice = match (chain.joiner, returned) {
             // A spare that has a long way to go makes way for a former member.
             (Some((membership, _)), Some(_))
-                if chain.former.contains(&membership.target) || self.is_small(chain) =>
+                if chain.former.contains(&membership.target)
+                    || chain.is_unreconciled(membership.target)
+                    || self.is_small(chain) =>
             {
                 None
             }
@@ -235,6 +253,9 @@ impl Planner {
         let has_missed_little =
             former.is_some_and(|target| chain.has_heir(target) || self.time_short(chain) < SHORT_ABSENCE);
         let is_brief = has_missed_little || self.is_small(chain);
+        if joiner.is_some_and(|target| self.must_copy_first(chain, target)) {
+            return JoinPlan { stage: JoinStage::Copying, is_brief: true, limit };
+        }
         // A chain that takes no writes has none to slow down.
         if !chain.has_enough_to_write()
             || is_brief && former.is_some_and(|target| self.is_within_reach(target))

@@ -5,6 +5,9 @@
 //! be the only one to return. The planner then picks one of the first holders that return, and the rest join
 //! from it.
 //!
+//! A holder that can no longer be relied on, because it is an old copy or was dropped as an heir, stays on record as a
+//! *former holder* until the chain takes writes again. It may be the best copy that is left (`reconcile`, `trust`).
+//!
 //! A member whose heartbeats have just stopped is neither intact nor dead, and the chain waits to learn which
 //! it is. Writes are stalled by that member anyway, and members that fail together should leave together, so
 //! that all become heirs.
@@ -51,16 +54,15 @@ pub(super) struct Outcome {
 impl Planner {
     pub(super) fn review_members(&mut self, chain: &mut ChainRecord) -> Outcome {
         let before = (chain.members.clone(), chain.heirs.clone());
-        chain.heirs.retain(|&membership| !self.fleet.is_old_copy(membership));
-        let since = self.heard_since(chain);
-        let members: Vec<(Membership, Condition)> = chain
-            .members
-            .iter()
-            .map(|&membership| (membership, self.condition(chain, membership, since)))
-            .collect();
+        for heir in Vec::from_iter(chain.heirs.extract_if(.., |&mut heir| self.fleet.is_old_copy(heir))) {
+            chain.add_former_holder(heir.target);
+        }
+        let members = self.conditions(chain);
         let any = |wanted: Condition| members.iter().any(|&(_, condition)| condition == wanted);
 
-        let waiting = if any(Condition::Quiet) {
+        let waiting = if let Some(is_lease_out) = self.obey_trust(chain) {
+            is_lease_out
+        } else if any(Condition::Quiet) {
             !members.iter().all(|(_, condition)| matches!(condition, Condition::Intact | Condition::Quiet))
         } else if any(Condition::Dead) && self.is_recovering(chain) {
             true
@@ -68,20 +70,12 @@ impl Planner {
             && self.fleet.is_serving(joiner)
             && self.fleet.has_noted(joiner, chain, Note::Ahead)
         {
-            self.take_over(chain, &members, joiner.target)
+            self.take_over(chain, joiner.target)
         } else if any(Condition::Intact) {
             let leavers = self.leavers(chain, &members);
             self.remove(chain, &members, &leavers)
-        } else if let Some(successor) = self.successor(chain, &members) {
-            let is_lease_out = self.take_over(chain, &members, successor);
-            if !is_lease_out && members.len() > 1 {
-                // A replica left unreconciled by an earlier outage has missed these members' later writes, so
-                // it cannot validate them.
-                chain
-                    .unreconciled
-                    .retain(|replica| chain.heirs.iter().any(|heir| heir.target == replica.target));
-            }
-            is_lease_out
+        } else if let Some(successor) = self.successor(chain) {
+            self.take_over(chain, successor)
         } else {
             let leavers = invalid_copies(&members);
             self.remove(chain, &members, &leavers)
@@ -90,11 +84,17 @@ impl Planner {
         // Keep reviewing while a lease is withheld, so that it is renewed if the member is to stay after all.
         let waiting = waiting || self.has_withheld(chain);
         if let [(member, Condition::Intact)] = members[..]
+            && chain.members == [member]
             && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
         {
-            chain.heirs.clear();
+            drop_heirs(chain);
         }
         Outcome { waiting, changed: (&chain.members, &chain.heirs) != (&before.0, &before.1) }
+    }
+
+    fn conditions(&self, chain: &ChainRecord) -> Vec<(Membership, Condition)> {
+        let since = self.heard_since(chain);
+        chain.members.iter().map(|&member| (member, self.condition(chain, member, since))).collect()
     }
 
     fn has_withheld(&self, chain: &ChainRecord) -> bool {
@@ -165,7 +165,7 @@ impl Planner {
         while let Some(stopping) = self.stopping_among(chain, &staying) {
             staying.retain(|&membership| membership != stopping);
         }
-        if staying.len() > usize::from(self.settings.copies) {
+        if staying.len() > usize::from(self.settings.copies) && !chain.is_suspect {
             let surplus = self.surplus(chain, &staying);
             staying.retain(|membership| membership.target != surplus);
         }
@@ -223,33 +223,46 @@ impl Planner {
         members.iter().max_by_key(removal_priority).expect("a surplus is never empty").target
     }
 
-    /// The holder with the newest version, among those that are up. Any would be correct, because the rest
-    /// become unreconciled replicas and are compared with it.
-    fn successor(&self, chain: &ChainRecord, members: &[(Membership, Condition)]) -> Option<TargetId> {
+    /// The best of the holders that are up, for a chain that has no intact member: one that can prove that it has lost
+    /// nothing, and then the one with the newest version. Any would be correct, because the rest become unreconciled
+    /// replicas and are compared with it.
+    pub(super) fn successor(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let members = self.conditions(chain);
         let restarted = members.iter().filter(|(_, condition)| *condition == Condition::Restarted);
+        let is_gone = |&(member, condition): &(Membership, Condition)| {
+            condition == Condition::OldCopy || self.fleet.is_retired(&self.fleet.targets[&member.target])
+        };
+        // A member that may return has perhaps committed writes that these lack.
+        let uncompared = self.uncompared_holders(chain).filter(|_| members.iter().all(is_gone));
         let evicted = chain.former.iter().copied().filter(|_| Bug::EvictedTakesOver.is_on());
-        let heirs = chain.heirs.iter().map(|membership| membership.target).chain(evicted);
-        let heirs = heirs.filter(|target| self.fleet.is_up(&self.fleet.targets[target]));
-        restarted.map(|(membership, _)| membership.target).chain(heirs).min_by_key(|target| {
-            Reverse(self.fleet.targets[target].report.chain_inventory(chain.id).unwrap_or_default().highest)
+        let others = chain.heirs.iter().copied().chain(uncompared).map(|it| it.target).chain(evicted);
+        let others = others.filter(|target| self.fleet.is_up(&self.fleet.targets[target]));
+        restarted.map(|(membership, _)| membership.target).chain(others).min_by_key(|&target| {
+            let inventory = self.fleet.targets[&target].report.chain_inventory(chain.id);
+            (!self.is_proven(chain, target), Reverse(inventory.unwrap_or_default().highest))
         })
     }
 
     /// Makes `successor` the only member, once all members' leases are over. Returns whether a lease is still
     /// running.
-    fn take_over(
-        &mut self,
-        chain: &mut ChainRecord,
-        members: &[(Membership, Condition)],
-        successor: TargetId,
-    ) -> bool {
+    pub(super) fn take_over(&mut self, chain: &mut ChainRecord, successor: TargetId) -> bool {
+        let members = self.conditions(chain);
         let leases_out =
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
         if leases_out == 0 {
-            self.mark_if_unproven(chain, successor);
+            let is_suspect = self.is_unproven_under(chain, successor);
+            if !chain.is_suspect {
+                // A replica left unreconciled by an earlier outage has missed what the members have committed since.
+                for replica in chain.unreconciled.clone() {
+                    if !chain.has_heir(replica.target) {
+                        chain.add_former_holder(replica.target);
+                    }
+                }
+            }
             chain.members = vec![self.fleet.membership(successor)];
             chain.joiner = None;
-            record_departures(chain, members, !Bug::RecentCopyTrusted.is_on());
+            record_departures(chain, &members, !Bug::RecentCopyTrusted.is_on());
+            chain.is_suspect = is_suspect;
         }
         leases_out > 0
     }
@@ -273,6 +286,16 @@ impl Planner {
             }
         }
         leases_out > 0
+    }
+}
+
+/// Lets the only member commit. The heirs still have every acknowledged write, as one member acknowledges none, but
+/// may come to lack a write that has been read. An unproven chain serves no reads, so its heirs lose nothing by this.
+fn drop_heirs(chain: &mut ChainRecord) {
+    for heir in std::mem::take(&mut chain.heirs) {
+        if !chain.is_suspect && !Bug::DroppedHeirForgotten.is_on() {
+            chain.add_former_holder(heir.target);
+        }
     }
 }
 
@@ -300,7 +323,14 @@ fn record_departures(chain: &mut ChainRecord, earlier: &[(Membership, Condition)
         }
     }
     let is_frozen = chain.members.len() <= 1 && !chain.has_enough_to_write();
-    for &(membership, _) in earlier {
+    for &(membership, condition) in earlier {
+        let is_old_copy = condition == Condition::OldCopy && !Bug::OldCopyForgotten.is_on();
+        // That it has lost nothing since it joined an unproven chain proves nothing about the outage.
+        if is_old_copy
+            || chain.is_suspect && condition != Condition::Broken && !Bug::LateProofAccepted.is_on()
+        {
+            chain.add_former_holder(membership.target);
+        }
         if !chain.former.contains(&membership.target) {
             chain.former.push(membership.target);
         }

@@ -41,6 +41,7 @@
 //! | `placement` | Creates chains, and chooses the targets for new chains, spares and moves |
 //! | `progress` | Detects drives, links and paths that are up but slow or stalled |
 //! | `admin` | Checks and records operators' orders |
+//! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
 //! | `upgrade` | Tracks the nodes' releases, and raises the format level |
 //! | `status` | Builds the status, and the pages of the chain table that clients fetch |
 //! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
@@ -55,9 +56,9 @@
 //!   gets no lease while a chain still relies on what the old one held in memory.
 //! - Every member and heir has all the data that any client has read or had acknowledged (`membership`,
 //!   `joins`).
-//! - After an outage of a whole chain, no holder discards a version that the others lack, and none serves
-//!   alone unless its continuity token or the operator validates it (`reconcile`). A holder that returns late
-//!   is compared before it is overwritten (`absentees`).
+//! - After an outage of a whole chain, no holder discards a version that the others lack. Nothing is
+//!   served until a holder that has kept its continuity token has been compared, or every holder has, or the operator
+//!   says so (`reconcile`). A holder that returns late is compared before it is overwritten (`absentees`).
 //! - A server that has seen a chain table which this store lacks gets no grant and no instructions
 //!   (`lineage`).
 
@@ -80,6 +81,7 @@ mod status;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trust;
 mod upgrade;
 
 use std::cmp::Reverse;
@@ -100,6 +102,7 @@ use self::record::{Intent, ServerId};
 pub use self::standby::StandbyLiveness;
 use self::status::Overview;
 use self::table::Table;
+use self::trust::Trusted;
 use self::upgrade::Upgrade;
 
 /// No step adds records to a batch beyond this number, except to finish admitting one server. This bounds a
@@ -166,8 +169,8 @@ pub struct Planner {
     orders: BTreeMap<TargetId, Intent>,
     /// Chains that the operator has asked to abandon.
     abandoning: BTreeSet<ChainId>,
-    /// Unproven chains on which the operator has run `catena trust`.
-    trusting: BTreeSet<ChainId>,
+    /// Chains on which the operator has run `catena trust`.
+    trusting: BTreeMap<ChainId, Trusted>,
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
     /// The drive that was last allowed to give up its copies, and when.
@@ -239,7 +242,7 @@ impl Planner {
             registrations: BTreeMap::new(),
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
-            trusting: BTreeSet::new(),
+            trusting: BTreeMap::new(),
             resolving: BTreeMap::new(),
             last_reformat: None,
             suspects: Suspects::default(),
@@ -444,16 +447,16 @@ impl Planner {
     /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
     fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
         let mut next = self.table[id].record.clone();
-        if self.abandoning.remove(&id) && self.holder_not_down(&next).is_none() {
+        if self.abandoning.remove(&id) && self.check_lost(&next).is_ok() {
             let ChainRecord { version, revision, min_copies, .. } = next;
             next =
                 ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };
         }
-        next.is_suspect &= !self.trusting.remove(&id);
         let outcome = self.review_members(&mut next);
         self.review_absentees(&mut next);
         self.review_joiner(&mut next, outcome, emptiest);
         self.review_reconciliation(&mut next);
+        next.prune_former_holders(next.members.iter().any(|&member| self.fleet.is_serving(member)));
         self.review_reorder(&mut next, outcome, emptiest.is_some());
 
         if outcome.waiting

@@ -6,66 +6,92 @@
 //! any version that is newer than the chain's. A replica that has such a version ends up with the newest data
 //! of both, and takes the chain over.
 //!
-//! The chain takes no writes until two holders agree, and so does every other holder that is up and able to
-//! join. What a lone survivor may do depends on its continuity token, which it keeps only while the drive has
-//! provably lost no writes:
-//! - With its token, it serves reads while no other holder is up, and takes a spare after the wait for a lost
-//!   member.
-//! - Without it, the chain is *unproven* (`is_suspect`). It does neither until a second holder has joined or
-//!   the operator runs `catena trust`.
+//! What the chain waits for depends on the continuity tokens. A drive keeps its token only while it has provably lost
+//! no writes.
+//! - If a member has kept its token, the chain takes writes once two holders agree, and so does every other holder
+//!   that is up and able to join. While no other is up, that member serves reads, and takes a spare after the wait for
+//!   a lost member.
+//! - Until then the chain is *unproven* (`is_suspect`), since any number of drives can lose the same writes. It serves
+//!   nothing and takes no spare until every holder and former holder has joined, or has been forgotten or replaced. If
+//!   that leaves one member, or if a holder does not return, it waits for `catena trust`.
 
+use catena_types::TargetId;
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, TargetId};
-use catena_wire::manager::Response;
 
 use super::Planner;
-use super::record::ChainRecord;
+use super::record::{ChainRecord, Membership};
 
 /// Servers that went down together get at least this many leases to return, however short `rebuild_after` is.
 const MIN_WAIT_LEASES: u32 = 5;
 
 impl Planner {
-    /// Marks the chain as unproven if `successor`, which is about to become the only member, may have lost
-    /// writes.
-    pub(super) fn mark_if_unproven(&self, chain: &mut ChainRecord, successor: TargetId) {
-        let unproven_in = self.fleet.targets[&successor].record.unproven_in;
-        let is_unproven = chain
-            .holders()
-            .any(|membership| membership.target == successor && membership.drive_incarnation < unproven_in);
-        chain.is_suspect |= is_unproven && !Bug::LoneSurvivorTrusted.is_on();
+    /// Whether the chain is unproven once `successor` is its only member.
+    pub(super) fn is_unproven_under(&self, chain: &ChainRecord, successor: TargetId) -> bool {
+        let is_joiner = chain
+            .joiner
+            .is_some_and(|(joiner, _)| self.fleet.is_serving(joiner) && joiner.target == successor);
+        // A joiner that takes over has all that the members have, and they are still running.
+        let is_continued =
+            is_joiner && !chain.is_suspect && chain.members.iter().any(|&it| self.fleet.is_serving(it));
+        !self.is_proven(chain, successor) && !is_continued && !Bug::LoneSurvivorTrusted.is_on()
     }
 
-    pub(super) fn trust(&mut self, chains: &[ChainId]) -> Response {
-        let is_suspect = |id: &ChainId| self.table.get(*id).is_some_and(|entry| entry.record.is_suspect);
-        let left: Vec<ChainId> = chains.iter().copied().filter(is_suspect).collect();
-        self.trusting.extend(&left);
-        self.watched.extend(&left);
-        if left.is_empty() { Response::Done } else { Response::NotYet }
+    /// Whether the target was a holder when the chain last served, and has provably lost nothing since.
+    pub(super) fn is_proven(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        let mut holders = chain.holders().filter(|_| !chain.is_suspect).chain(self.uncompared_holders(chain));
+        let is_relied_on = !chain.has_former_holder(target) || Bug::LateProofAccepted.is_on();
+        let unproven_in = self.fleet.targets[&target].record.unproven_in;
+        is_relied_on
+            && holders.any(|it| {
+                it.target == target && it.drive_incarnation >= unproven_in && !self.fleet.is_old_copy(it)
+            })
     }
 
-    /// The holder that is up, if the chain is unproven and there is no other holder to compare it with.
-    pub(super) fn unproven_survivor(&self, chain: &ChainRecord) -> Option<TargetId> {
-        let [survivor] = chain.members[..] else { return None };
-        let is_alone =
-            || !chain.unreconciled.iter().any(|membership| self.may_reconcile(chain, membership.target));
-        (chain.is_suspect && self.fleet.is_serving(survivor) && is_alone()).then_some(survivor.target)
+    /// The holders from before the outage that an unproven chain has yet to compare. The chain has served nothing
+    /// since, so each has everything that was acknowledged or read, unless its drive has lost it.
+    pub(super) fn uncompared_holders<'a>(
+        &'a self,
+        chain: &'a ChainRecord,
+    ) -> impl Iterator<Item = Membership> + 'a {
+        chain.unreconciled.iter().copied().filter(|&replica| {
+            chain.is_suspect && !chain.has_former_holder(replica.target) && !self.fleet.is_old_copy(replica)
+        })
+    }
+
+    /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.
+    pub(super) fn count_comparison(&self, chain: &mut ChainRecord, joiner: TargetId) {
+        chain.is_suspect &= !self.is_proven(chain, joiner);
+        // The other drives of this chain are known to have lost writes, and nothing shows that the member has not.
+        let are_all_old = chain.unreconciled.iter().all(|&replica| self.fleet.is_old_copy(replica));
+        chain.may_have_lost_writes |= chain.is_suspect && chain.members.len() == 1 && are_all_old;
+    }
+
+    /// Makes the former holders unreconciled replicas.
+    pub(super) fn await_former_holders(&self, chain: &mut ChainRecord) {
+        for target in Vec::from_iter(chain.former_holders()) {
+            if !chain.has_member(target) && !chain.is_unreconciled(target) && !chain.has_absentee(target) {
+                // Its own drive incarnation is not on record, so it is taken for an old copy if its drive ever was one.
+                chain.unreconciled.push(Membership { drive_incarnation: 0, ..self.fleet.membership(target) });
+            }
+        }
     }
 
     fn may_reconcile(&self, chain: &ChainRecord, replica: TargetId) -> bool {
-        !self.is_down(&self.fleet.targets[&replica])
+        let target = &self.fleet.targets[&replica];
+        !self.is_down(target)
+            && !self.is_stalled(target)
             && (!self.shares_domain(replica, &chain.members) || self.may_share_domain(chain, replica))
     }
 
     /// An outage in the middle of a move can leave an unreconciled replica in the only member's failure
     /// domain. Two drives in one domain are likelier to have lost the same writes, so unreconciled replicas
     /// elsewhere get time to return first. After that the replica joins anyway, and a later move separates
-    /// the two copies.
+    /// the two copies. An unproven chain compares every replica, so the order does not matter there.
     pub(super) fn may_share_domain(&self, chain: &ChainRecord, target: TargetId) -> bool {
         let are_all_there =
             || chain.unreconciled.iter().all(|it| self.shares_domain(it.target, &chain.members));
-        chain.members.len() == 1
-            && chain.is_unreconciled(target)
-            && (are_all_there() || self.is_wait_over(chain))
+        chain.is_unreconciled(target)
+            && (chain.is_suspect || chain.members.len() == 1 && (are_all_there() || self.is_wait_over(chain)))
     }
 
     /// Call it once the members and the joiner are settled.
@@ -78,9 +104,13 @@ impl Planner {
             return;
         }
         let was_reconciling = !chain.unreconciled.is_empty();
+        if chain.is_suspect {
+            self.await_former_holders(chain);
+        }
+        let needs_old_copies = chain.is_suspect || chain.may_have_lost_writes;
         let mut unreconciled = std::mem::take(&mut chain.unreconciled);
         unreconciled.retain(|&membership| {
-            let is_gone = self.fleet.is_old_copy(membership)
+            let is_gone = self.fleet.is_old_copy(membership) && !needs_old_copies
                 || self.fleet.is_retired(&self.fleet.targets[&membership.target]);
             !is_gone && !chain.has_member(membership.target)
         });
@@ -89,7 +119,7 @@ impl Planner {
         let can_ask = chain.unreconciled.iter().any(|membership| {
             let replica = &self.fleet.targets[&membership.target];
             if has_waited {
-                self.can_join(chain, replica)
+                self.can_join(chain, replica) && !self.is_stalled(replica)
             } else {
                 self.may_reconcile(chain, membership.target)
                     && (chain.members.len() < 2 || self.is_acceptable_joiner(chain, replica))
@@ -97,9 +127,12 @@ impl Planner {
         });
         let enough = if has_waited { usize::from(chain.min_copies) } else { 2 };
         let is_fully_replicated = chain.members.len() >= usize::from(self.settings.copies);
-        let may_resume =
-            is_fully_replicated || chain.members.len() >= enough && !can_ask || chain.unreconciled.is_empty();
+        let has_enough = is_fully_replicated || chain.members.len() >= enough && !can_ask;
+        let must_ask_all = chain.is_suspect && !Bug::TwoUnprovenTrusted.is_on();
+        let may_resume = chain.unreconciled.is_empty() || has_enough && !must_ask_all;
         if let Some(newest) = self.newest_among_members(chain).filter(|_| was_reconciling && may_resume) {
+            let unreconciled = &chain.unreconciled;
+            chain.joiner.take_if(|(joiner, _)| unreconciled.iter().any(|it| it.target == joiner.target));
             self.record_absentees(chain, newest);
             chain.unreconciled.clear();
         }

@@ -175,8 +175,8 @@ pub struct ChainRecord {
     pub heirs: Vec<Membership>,
     pub unreconciled: Vec<Membership>,
     pub withholds_reads: bool,
-    /// The chain is unproven: the holder that took it over may have lost writes, and neither a second holder
-    /// nor the operator has validated it yet.
+    /// The chain is unproven: its members may all have lost writes, and it waits for its other holders or for the
+    /// operator.
     pub is_suspect: bool,
     /// The targets that have left since the chain was last fully replicated. They are the cheapest to bring
     /// back.
@@ -186,11 +186,12 @@ pub struct ChainRecord {
     pub abandoned: bool,
     /// Older records end before this field, or after it.
     pub is_reordering: bool,
+    /// Also has the [former holders](Self::former_holders).
     pub absentees: Vec<Absentee>,
     /// The chain has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
-    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed. The
-    /// operator has not yet responded.
+    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed, or the chain
+    /// resumed from copies that may be behind. The operator has not yet responded.
     pub may_have_lost_writes: bool,
 }
 
@@ -205,6 +206,16 @@ pub struct Absentee {
     /// acknowledged.
     pub was_holder: bool,
     pub stage: AbsenteeStage,
+}
+
+/// The `resumed_at` of an entry that stands for a former holder. The record has no other room for one, and an
+/// earlier release takes the entry for an absentee that has nothing newer.
+const NOT_RESUMED: Version = Version { chain: ChainVersion(u64::MAX), sequence: u64::MAX };
+
+impl Absentee {
+    pub(super) fn is_former_holder(&self) -> bool {
+        self.resumed_at == NOT_RESUMED
+    }
 }
 
 /// How far the comparison of an absentee with its chain has come.
@@ -271,9 +282,41 @@ impl ChainRecord {
         memberships.map(|membership| membership.target).chain(self.former.iter().copied()).chain(absentees)
     }
 
+    /// The copies that were holders when the chain last took writes, and that the planner no longer relies on: heirs
+    /// that were dropped, old copies, and members that left while the chain was unproven. They prove nothing, but may
+    /// have writes that the others have lost, and the operator can bring the chain back from them.
+    pub fn former_holders(&self) -> impl Iterator<Item = TargetId> + '_ {
+        self.absentees.iter().filter(|it| it.is_former_holder()).map(|it| it.target)
+    }
+
+    pub(super) fn has_former_holder(&self, target: TargetId) -> bool {
+        self.former_holders().any(|holder| holder == target)
+    }
+
+    pub(super) fn add_former_holder(&mut self, target: TargetId) {
+        if !self.has_former_holder(target) {
+            let stage = AbsenteeStage::Away;
+            self.absentees.push(Absentee { target, resumed_at: NOT_RESUMED, was_holder: true, stage });
+        }
+    }
+
+    /// Forgets the former holders that are members again, and all of them if the chain takes writes.
+    pub(super) fn prune_former_holders(&mut self, has_serving_member: bool) {
+        let takes_writes = has_serving_member && self.has_enough_to_write();
+        let members = &self.members;
+        let is_stale =
+            |it: &Absentee| takes_writes || members.iter().any(|member| member.target == it.target);
+        self.absentees.retain(|it| !(it.is_former_holder() && is_stale(it)));
+    }
+
+    pub(super) fn has_absentee(&self, target: TargetId) -> bool {
+        self.absentees.iter().any(|it| it.target == target && !it.is_former_holder())
+    }
+
     /// Whether a join would overwrite a copy that may hold lost writes.
     pub(super) fn protects(&self, target: TargetId) -> bool {
-        self.absentees.iter().any(|it| it.target == target && it.stage != AbsenteeStage::Merging)
+        let mut absentees = self.absentees.iter().filter(|it| !it.is_former_holder());
+        absentees.any(|it| it.target == target && it.stage != AbsenteeStage::Merging)
     }
 
     /// Whether the chain has stopped for an absentee that has returned.

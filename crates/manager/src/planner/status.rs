@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use catena_types::heartbeat::BayInfo;
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{
-    Activity, ActivityKind, ChainHealth, Drives, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status,
-    Table, TargetState, TargetStatus, UnavailableChain, UnprovenChain,
+    Activity, ActivityKind, ChainHealth, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status, Table,
+    TargetState, TargetStatus, UnavailableChain, UnprovenChain,
 };
 
 use super::Planner;
@@ -149,7 +149,7 @@ impl Planner {
         let unmade = self.growing_to.saturating_sub(self.table.len()) as u32;
         let total = (self.table.len() - self.table.abandoned.len()) as u32 + unmade;
         let mut health = ChainHealth { total, unavailable: unmade, ..ChainHealth::default() };
-        let mut unavailable = Vec::new();
+        let (mut unavailable, mut copies) = (Vec::new(), self.copies_of_stranded_chains());
         for chain in self.table.records().filter(|chain| !chain.abandoned) {
             let serving =
                 chain.members.iter().filter(|&&membership| self.fleet.is_serving(membership)).count();
@@ -157,7 +157,8 @@ impl Planner {
                 health.unavailable += 1;
                 let holders = chain.holders().filter(|&membership| !self.fleet.is_old_copy(membership));
                 let waiting_for = holders.map(|membership| membership.target).collect();
-                unavailable.push(UnavailableChain { chain: chain.id, waiting_for });
+                let older_copies = copies.remove(&chain.id).unwrap_or_default();
+                unavailable.push(UnavailableChain { chain: chain.id, waiting_for, older_copies });
             } else if serving < usize::from(chain.min_copies) || !chain.unreconciled.is_empty() {
                 health.read_only += 1;
             } else if serving < usize::from(self.settings.copies).max(chain.members.len()) {
@@ -170,15 +171,7 @@ impl Planner {
     }
 
     fn unproven(&self) -> impl Iterator<Item = UnprovenChain> {
-        self.table.records().filter_map(|chain| {
-            let survivor = self.unproven_survivor(chain)?;
-            let (server, drive_number) =
-                (&self.fleet.host(survivor).record.name, self.fleet.targets[&survivor].record.drive_number);
-            Some(UnprovenChain {
-                chain: chain.id,
-                survivor: Drives { server: server.clone(), drive_number: Some(drive_number) },
-            })
-        })
+        self.table.records().filter_map(|chain| self.unproven_chain(chain))
     }
 
     fn work(&self) -> BTreeMap<ActivityKind, Work> {
@@ -317,8 +310,9 @@ impl Planner {
         let unproven = self.unproven().count();
         if unproven > 0 {
             warnings.push(format!(
-                "{unproven} chains serve nothing, as their one holder that is up may have lost its last writes. Start \
-                 another of their servers, or if none will return, see `catena trust`."
+                "{unproven} chains serve nothing, as no drive that is up can prove that it has their last writes. \
+                 `catena trust` lists the drives that they wait for. If those will not return, run \
+                 `catena trust --drives-are-current`."
             ));
         }
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));

@@ -5,8 +5,11 @@
 //! - No request is applied twice.
 //! - Whatever is acknowledged or served is committed, and whatever is committed is durable on every member
 //!   and every heir of the newest chain version.
+//!
+//! A fault that may cost a chunk its last versions *writes them off*. A drive may then have any of those, or the last
+//! one before them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catena_types::{ChainId, ChunkId, InodeId, Version};
@@ -17,12 +20,41 @@ use super::{Content, Copy, Drive, Place};
 /// Every version that any drive has committed, by chunk.
 pub struct Ledger {
     lines: BTreeMap<Place, Vec<Arc<Copy>>>,
+    written_off: BTreeSet<(ChainId, Version)>,
 }
 
 impl Ledger {
-    pub fn newest(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
-        let lines = self.lines.iter().filter(move |(place, _)| place.0 == chain);
-        lines.filter_map(|(place, line)| Some((place.1, line.last()?)))
+    /// For each chunk, the version that must survive, and then the later ones that have been written off.
+    fn current(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, Option<&Arc<Copy>>, &[Arc<Copy>])> {
+        self.lines.iter().filter(move |(place, _)| place.0 == chain).map(move |(place, line)| {
+            let kept = line.iter().rposition(|copy| !self.written_off.contains(&(chain, copy.state.version)));
+            (place.1, kept.map(|at| &line[at]), &line[kept.map_or(0, |at| at + 1)..])
+        })
+    }
+
+    /// Whether the drive has committed the newest version of each chunk of the chain, and nothing else.
+    pub fn is_matched_by(&self, chain: ChainId, drive: &Drive) -> bool {
+        drive.all_committed(chain).all(|(chunk, _)| self.lines.contains_key(&(chain, chunk)))
+            && self.current(chain).all(|(chunk, kept, later)| {
+                let found = drive.committed((chain, chunk));
+                found == kept || found.is_some_and(|copy| later.contains(copy))
+            })
+    }
+
+    /// Writes off each chunk's last versions, for as long as they are `lost`, and returns them.
+    pub fn write_off(&mut self, chain: ChainId, lost: impl Fn(Place, Version) -> bool) -> Vec<Version> {
+        let mut versions = Vec::new();
+        for (&place, line) in self.lines.iter().filter(|(place, _)| place.0 == chain) {
+            versions
+                .extend(line.iter().rev().map(|copy| copy.state.version).take_while(|&it| lost(place, it)));
+        }
+        self.written_off.extend(versions.iter().map(|&version| (chain, version)));
+        versions
+    }
+
+    /// A client has seen the version, so it must survive from now on.
+    pub fn reinstate(&mut self, chain: ChainId, version: Version) {
+        self.written_off.remove(&(chain, version));
     }
 
     /// What a reader would get now.
@@ -44,7 +76,9 @@ impl Ledger {
             return self.check_committed(place, copy);
         }
         let request = |copy: &Copy| copy.state.writers.last().map(|writer| writer.request);
-        if let Some(first) = line.iter().find(|earlier| request(earlier) == request(copy)) {
+        if let Some(first) = line.iter().find(|earlier| {
+            request(earlier) == request(copy) && !self.written_off.contains(&(place.0, earlier.state.version))
+        }) {
             let (first, second) = (first.state.version, copy.state.version);
             return Err(format!("applied {:?} twice, as {first:?} and {second:?}", request(copy)));
         }
@@ -66,10 +100,11 @@ impl Ledger {
 
     /// For a drive that is a member or an heir of `chain`.
     pub fn check_holder(&self, chain: ChainId, drive: &Drive) -> Result<(), String> {
-        let lacks = |&(chunk, copy): &(ChunkId, &Arc<Copy>)| {
-            drive.find((chain, chunk), copy.state.version) != Some(copy)
-        };
-        match self.newest(chain).find(lacks) {
+        let mut lacking = self.current(chain).filter_map(|(chunk, kept, later)| {
+            let is_held = |copy: &Arc<Copy>| drive.find((chain, chunk), copy.state.version) == Some(copy);
+            kept.filter(|kept| !is_held(kept) && !later.iter().any(is_held)).map(|kept| (chunk, kept))
+        });
+        match lacking.next() {
             Some((chunk, copy)) => Err(format!(
                 "{} is relied on for {chain}, but lacks {:?} of {chunk}",
                 drive.id, copy.state.version

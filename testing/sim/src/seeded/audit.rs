@@ -22,9 +22,11 @@ pub struct Destruction {
     targets: BTreeMap<TargetId, Destroyed>,
     /// Chains that may have no copy left.
     endangered: BTreeSet<ChainId>,
-    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has
-    /// unreconciled replicas.
-    rolled_back: Option<TargetId>,
+    /// Copies that the manager may not recognise. They may lack writes for as long as their chain has unreconciled
+    /// replicas, unless they serve.
+    pub rolled_back: BTreeSet<TargetId>,
+    /// The chains that the operator has trusted after an outage.
+    pub trusted: BTreeSet<ChainId>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,28 +71,38 @@ impl Cluster {
 
     /// The members and heirs that have not been destroyed.
     fn holders(&self, id: ChainId) -> impl Iterator<Item = TargetId> {
-        let (memberships, is_reconciling) = match self.store.records.get(&Key::Chain(id)) {
-            Some(Record::Chain(record)) => {
-                (record.members.iter().chain(&record.heirs), !record.unreconciled.is_empty())
-            }
-            _ => ([].iter().chain(&[]), false),
+        let record = match self.store.records.get(&Key::Chain(id)) {
+            Some(Record::Chain(record)) => Some(record),
+            _ => None,
         };
-        let exempt = self.destruction.rolled_back.filter(|_| is_reconciling);
-        let intact = memberships.filter(|membership| {
-            !self.destruction.has_emptied(membership.target, membership.drive_incarnation)
-        });
-        intact.map(|membership| membership.target).filter(move |&target| Some(target) != exempt)
+        record.into_iter().flat_map(|record| {
+            let intact = record.members.iter().chain(&record.heirs).filter(|membership| {
+                let serves = record.members.contains(membership) && !record.withholds_reads;
+                let is_exempt = self.destruction.rolled_back.contains(&membership.target)
+                    && !record.unreconciled.is_empty()
+                    && !serves;
+                !is_exempt && !self.destruction.has_emptied(membership.target, membership.drive_incarnation)
+            });
+            intact.map(|membership| membership.target)
+        })
     }
 
-    fn is_lost(&self, chain: &Chain) -> bool {
-        let has_hope = self.destruction.rolled_back.is_some() && !chain.unreconciled.is_empty();
+    pub(super) fn is_lost(&self, chain: &Chain) -> bool {
+        let has_hope = !self.destruction.rolled_back.is_empty() && !chain.unreconciled.is_empty()
+            || self.world.scenario.outage.is_some();
         self.holders(chain.id).next().is_none() && !has_hope
     }
 
     pub(super) fn may_roll_back(&mut self, target: TargetId) -> bool {
-        let is_allowed = self.destruction.rolled_back.is_none() && self.may_destroy(&[target]);
-        self.destruction.rolled_back = self.destruction.rolled_back.or(is_allowed.then_some(target));
+        let is_allowed = self.destruction.rolled_back.is_empty() && self.may_destroy(&[target]);
+        self.destruction.rolled_back.extend(is_allowed.then_some(target));
         is_allowed
+    }
+
+    /// Notes that `target` is destroyed, whatever that costs.
+    pub(super) fn destroy(&mut self, target: TargetId) {
+        let boot = self.world.next_number();
+        self.destruction.targets.insert(target, Destroyed::After { boot });
     }
 
     /// Notes that `targets` are destroyed, unless that could cost a chain its last copy in a run that is not
@@ -174,9 +186,24 @@ impl Cluster {
                 if after.has_lost_writes && is_unharmed {
                     return Err(format!("no drive lost anything, but the manager says so: {after:?}"));
                 }
+                let is_unaware = self.world.scenario.outage.is_some()
+                    && !after.members.is_empty()
+                    && after
+                        .members
+                        .iter()
+                        .all(|it| self.destruction.has_emptied(it.target, it.drive_incarnation));
                 let has_current_memberships =
                     after.members.len() == 1 && !before.members.contains(&after.members[0]);
-                let (before, after) = (before.chain(), after.chain());
+                let (record, before, after) = (before.clone(), before.chain(), after.chain());
+                if is_unaware {
+                    self.write_off_what_every_holder_lost(after.id);
+                }
+                if let [successor] = after.members[..]
+                    && !before.has_member(successor.target)
+                    && !before.heirs.contains(&successor.target)
+                {
+                    self.write_off_unacknowledged(&record, successor.target);
+                }
                 self.world.trace(format_args!("CHAIN {after:?}"));
                 self.check_durability(after.id)?;
                 self.check_leases(&after)?;
@@ -260,10 +287,12 @@ impl Cluster {
 
     /// Every member holds the newest version of each chunk, and nothing else.
     fn has_settled(&self, chain: &Chain) -> bool {
-        chain.members.iter().filter_map(|member| self.target(member.target)).all(|target| {
+        let targets = Vec::from_iter(chain.members.iter().filter_map(|member| self.target(member.target)));
+        targets.iter().all(|target| {
             target.replicas[&chain.id].is_idle()
                 && target.drive.all_staged(chain.id).next().is_none()
-                && target.drive.all_committed(chain.id).eq(self.world.ledger.newest(chain.id))
+                && self.world.ledger.is_matched_by(chain.id, &target.drive)
+                && target.drive.all_committed(chain.id).eq(targets[0].drive.all_committed(chain.id))
         })
     }
 }

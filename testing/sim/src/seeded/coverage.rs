@@ -83,6 +83,13 @@ paths! {
     OldCopy "drives replaced by old copies",
     RecentCopy "drives replaced in a power loss by copies of a moment before",
     UnreconciledAhead "versions that an unreconciled replica kept, as the chain lacked them",
+    SeveralRolledBack "power losses in which several servers' drives lost their last writes",
+    LostEverywhere "chains whose holders had all lost a write",
+    LastMemberDestroyed "members destroyed while the others were down",
+    UncomparedTookOver "unproven chains taken over by a holder that was no longer an heir",
+    FormerHolderTrusted "chains taken over by a dropped heir or an old copy, at the operator's word",
+    ServerForgotten "orders to forget a server",
+    Trusted "orders to trust unproven chains after an outage",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

@@ -8,10 +8,12 @@ use catena_wire::manager::{Admin, Drives};
 use super::Cluster;
 use super::coverage::Path;
 use super::manager::Manager;
+use super::outages::OutageStep;
 use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
+use crate::model::Drive;
 
-const OPERATOR_DELAY: Duration = Duration::from_secs(10);
+pub const OPERATOR_DELAY: Duration = Duration::from_secs(10);
 const STORE_ELECTION: Duration = Duration::from_millis(1000);
 /// Several times the longest stall that is allowed.
 const LONG_CUT: Duration = Duration::from_secs(12);
@@ -95,6 +97,7 @@ pub enum Cure {
         server: usize,
         bay: usize,
     },
+    Outage(OutageStep),
     Everything,
 }
 
@@ -193,6 +196,7 @@ impl Cluster {
                 self.servers.iter_mut().flat_map(|server| &mut server.bays).for_each(|bay| bay.is_slow = true)
             }
             Cure::RollBack { server, bay } => self.restore_recent_copy(server, bay),
+            Cure::Outage(step) => self.advance_outage(step),
             Cure::Everything => {
                 self.world.calm();
                 (0..MANAGERS).for_each(|manager| self.cure(Cure::Start(Node::Manager(manager))));
@@ -232,7 +236,7 @@ impl Cluster {
         self.world.schedule(span, Happening::Cure(Cure::Start(node)));
     }
 
-    fn lose_power(&mut self) {
+    pub(super) fn lose_power(&mut self) {
         self.world.coverage.hit(Path::PowerLoss);
         let spares_managers = self.world.dice.percent(50);
         // A server that keeps its continuity tokens stands for one whose process alone was killed.
@@ -366,20 +370,28 @@ impl Cluster {
         }
     }
 
-    /// The copy returns first. It must hold no write that has since been dropped, as that would come back.
-    fn restore_recent_copy(&mut self, server: usize, bay: usize) {
+    /// The bay's backup, unless it holds a write that has since been dropped, as that would come back.
+    pub(super) fn recent_copy(&self, server: usize, bay: usize) -> Option<Drive> {
         let Bay { target, backup, .. } = &self.servers[server].bays[bay];
-        let Some(mut copy) = backup.clone() else { return };
+        let mut copy = backup.clone()?;
         copy.crash(|| false);
+        copy.is_full = false;
         let revives = copy.inventory().iter().any(|chain_inventory| {
             copy.all_staged(chain_inventory.chain).any(|(chunk, staged)| {
                 let (place, version) = ((chain_inventory.chain, chunk), staged.state.version);
                 !self.world.ledger.is_committed(place, version) && target.drive.find(place, version).is_none()
             })
         });
+        (!revives).then_some(copy)
+    }
+
+    /// The copy returns first.
+    fn restore_recent_copy(&mut self, server: usize, bay: usize) {
+        let Some(copy) = self.recent_copy(server, bay) else { return };
+        let target = &self.servers[server].bays[bay].target;
         let is_unrecognisable =
             (self.recorded_sequence(copy.id)..target.drive.commit_sequence).contains(&copy.commit_sequence);
-        if self.world.is_stormy && is_unrecognisable && !revives && self.may_roll_back(copy.id) {
+        if self.world.is_stormy && is_unrecognisable && self.may_roll_back(copy.id) {
             self.lose_power();
             // Long enough for the copy to be left alone with its chains.
             let late = self.world.now + self.world.dice.pick(&[Duration::ZERO, Duration::from_secs(8)]);
@@ -388,7 +400,6 @@ impl Cluster {
                 self.world.link(Node::Server(other), Node::Manager(1)).cut_until = late;
             }
             (0..MANAGERS).for_each(|manager| self.crash(Node::Manager(manager), Duration::ZERO));
-            copy.is_full = false;
             self.servers[server].bays[bay].target.drive = copy;
             self.servers[server].bays[bay].continuity_token += 1;
             self.servers[server].start(&mut self.world);
@@ -410,7 +421,8 @@ impl Cluster {
     pub(super) fn trust_last_survivors(&mut self) {
         let bays = || self.servers.iter().filter(|server| !server.is_retired).flat_map(|server| &server.bays);
         let is_back = |&replica: &TargetId| bays().any(|bay| bay.id() == replica);
-        let alone = self.chains().filter(|chain| !chain.unreconciled.iter().any(is_back));
+        let alone =
+            self.chains().filter(|chain| !chain.unreconciled.iter().any(is_back) && !self.is_lost(chain));
         let alone: Vec<_> = alone.map(|chain| chain.id).collect();
         let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
         if let Some((planner, now)) = leader.filter(|_| self.world.now > self.storm_end + OPERATOR_DELAY) {

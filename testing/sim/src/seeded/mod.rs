@@ -12,6 +12,8 @@
 //!   failure is partial; or a part that stays faulty is not replaced, or a healthy one is (`partial`);
 //! - the failure of just one node makes the managers trade places;
 //! - after the storm, some chain is not fully replicated, some operation does not finish, or some copies differ.
+//!
+//! `outages` adds seeds in which several drives of a chain lose data.
 
 mod audit;
 mod campaign;
@@ -23,6 +25,7 @@ mod faults;
 mod history;
 mod manager;
 mod meta;
+mod outages;
 mod owner;
 mod partial;
 mod routes;
@@ -44,6 +47,8 @@ use self::client::{Client, File};
 pub use self::coverage::{Coverage, Path};
 use self::faults::Cure;
 use self::manager::{Manager, Store, StoreRequest};
+pub use self::outages::FIRST_OUTAGE_SEED;
+use self::outages::OutageStep;
 use self::owner::Owner;
 use self::server::Server;
 use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
@@ -219,7 +224,11 @@ impl Cluster {
             }
             _ if self.world.is_stormy => return self.check_lasting_fault(),
             _ => {
-                self.trust_last_survivors();
+                if self.world.scenario.outage.is_some() {
+                    self.follow_the_status()
+                } else {
+                    self.trust_last_survivors()
+                }
                 self.obstacle_to_recovery()
             }
         };
@@ -243,6 +252,10 @@ impl Cluster {
             world.schedule(latecomer, Happening::Cure(Cure::Start(Node::Server(self.servers.len() - 1))));
         }
         world.schedule(storm, Happening::Cure(Cure::Everything));
+        if world.scenario.outage.is_some() {
+            let after = first_fault + world.dice.up_to(storm / 2);
+            world.schedule(after, Happening::Cure(Cure::Outage(OutageStep::Begin)));
+        }
         match world.scenario.lasting {
             Some(lasting) => self.begin_lasting_fault(lasting),
             None => world.schedule(first_fault, Happening::Fault { is_ambush: false }),

@@ -9,6 +9,7 @@ use catena_manager::planner::Settings;
 use super::dice::Dice;
 use super::faults::Fault;
 use super::history::MAX_CHUNKS;
+use super::outages::Outage;
 use super::partial::{self, Lasting, Partial};
 
 #[derive(Clone, Debug)]
@@ -54,6 +55,9 @@ pub struct Scenario {
     pub has_one_fault: bool,
     /// That one failure is a partial one, and lasts.
     pub lasting: Option<Lasting>,
+    pub outage: Option<Outage>,
+    /// The operator forgets a server that never returns, and does not only trust the others.
+    pub forgets: bool,
 }
 
 impl Scenario {
@@ -68,6 +72,28 @@ impl Scenario {
             scenario.with_recent_copy()
         } else {
             scenario
+        }
+    }
+
+    /// The outage is the only fault that destroys anything.
+    pub fn draw_outage(dice: &mut Dice) -> Self {
+        use {Fault::*, Outage::*};
+        let mut storm = Self::draw_storm(dice);
+        storm.faults.retain(|fault| !matches!(fault, Wipe | OldCopy | Retire | Drain));
+        let lose_writes = |servers| LostWrites { servers };
+        let outage =
+            dice.pick(&[lose_writes(2), lose_writes(2), lose_writes(3), LostServer, LastMemberDestroyed]);
+        let servers = dice.within(3..=4) + usize::from(outage == LostServer);
+        Self {
+            settings: Settings { copies: 3, min_copies: 2, expect_servers: Some(servers), ..storm.settings },
+            servers,
+            has_latecomer: false,
+            has_owner: false,
+            is_reckless: false,
+            storm: Duration::from_secs(20),
+            outage: Some(outage),
+            forgets: dice.percent(50),
+            ..storm
         }
     }
 
@@ -187,6 +213,8 @@ impl Scenario {
             is_reckless,
             has_one_fault: false,
             lasting: None,
+            outage: None,
+            forgets: false,
         }
     }
 }

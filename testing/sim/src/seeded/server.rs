@@ -358,7 +358,20 @@ impl Server {
                             world.coverage.add(Path::ServedStaged, is_staged(version))
                         }
                         Ok(Answer::Written(_)) => world.coverage.add(Path::RetryRecognised, is_write),
+                        // The refusal does not say which deletion it shows.
+                        Err(Refusal::Absent) => {
+                            for (_, copy) in
+                                target.drive.all_committed(chain).filter(|(_, copy)| copy.state.deleted)
+                            {
+                                world.seen.entry((chain, copy.state.version)).or_default();
+                            }
+                        }
                         Err(_) => {}
+                    }
+                    if let Ok(Answer::Served(version, _) | Answer::Written(version)) = reply {
+                        *world.seen.entry((chain, version)).or_default() |=
+                            matches!(reply, Ok(Answer::Written(_)));
+                        world.ledger.reinstate(chain, version);
                     }
                     world.send(node, client_of(ticket), Packet::Reply(ticket, reply));
                 }

@@ -1,14 +1,14 @@
 //! Time, machines and the network: all that the simulated processes share.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use catena_chain::{Envelope, Event, Message, Ticket};
 use catena_types::heartbeat::Heartbeat;
-use catena_types::{ChainId, Moment, Payload, TargetId};
+use catena_types::{ChainId, Moment, Payload, TargetId, Version};
 use catena_wire::manager::{Response, Table};
 use catena_wire::{CheckIn, CheckInAck};
 
@@ -16,6 +16,7 @@ use super::coverage::Coverage;
 use super::dice::Dice;
 use super::faults::Cure;
 use super::manager::{StoreAnswer, StoreRequest};
+use super::outages::FIRST_OUTAGE_SEED;
 use super::scenario::Scenario;
 use crate::model::{Ledger, Place, Reply};
 
@@ -124,6 +125,8 @@ pub struct World {
     pub scenario: Scenario,
     pub coverage: Coverage,
     pub ledger: Ledger,
+    /// The versions that were read or acknowledged, and whether each was acknowledged.
+    pub seen: BTreeMap<(ChainId, Version), bool>,
     /// Whether faults are on.
     pub is_stormy: bool,
     /// For each server, whether its link loses so many packets that data hardly gets through.
@@ -148,10 +151,15 @@ impl World {
         let mut dice = Dice(Dice(seed).roll());
         Self {
             now: Duration::ZERO,
-            scenario: Scenario::draw(&mut dice),
+            scenario: if seed < FIRST_OUTAGE_SEED {
+                Scenario::draw(&mut dice)
+            } else {
+                Scenario::draw_outage(&mut dice)
+            },
             dice,
             coverage: Coverage::default(),
             ledger: Ledger::default(),
+            seen: BTreeMap::new(),
             is_stormy: false,
             bad_links: Default::default(),
             bad_path: None,

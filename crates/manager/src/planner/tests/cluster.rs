@@ -51,6 +51,8 @@ pub struct Node {
     pub is_starved: bool,
     /// Whether clients keep its drives busy.
     pub is_writing: bool,
+    /// Whether its stalled drives have work waiting even when they are joining nothing.
+    pub is_hung: bool,
     /// Repeated until the chain changes.
     pub notes: Vec<(TargetId, ReplicaNote)>,
     held: BTreeSet<(TargetId, ChainId)>,
@@ -154,6 +156,7 @@ impl Cluster {
             traffic_mibps: 0,
             is_starved: false,
             is_writing: false,
+            is_hung: false,
             notes: Vec::new(),
             held: BTreeSet::new(),
             chains: BTreeMap::new(),
@@ -515,7 +518,8 @@ impl Cluster {
                 drive.counters.busy_us += BEAT_US;
                 drive.counters.busy_bytes += beat_bytes(mibps);
             }
-            let is_stuck = mibps == 0 && node.chains.values().any(|(chain, _)| is_joiner(chain, drive.id));
+            let is_stuck = mibps == 0
+                && (node.is_hung || node.chains.values().any(|(chain, _)| is_joiner(chain, drive.id)));
             drive.stalled_us = if is_stuck { drive.stalled_us + BEAT_US } else { 0 };
         }
     }

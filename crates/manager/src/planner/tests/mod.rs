@@ -3,6 +3,7 @@
 
 mod cluster;
 mod failures;
+mod outages;
 mod placement;
 mod repair;
 mod restarts;

@@ -284,7 +284,7 @@ fn an_unreconciled_replica_of_an_earlier_outage_is_no_second_opinion_in_the_next
     cluster.nodes[second].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
     [second, third].into_iter().for_each(|index| cluster.restart(index));
     cluster.run(seconds(15));
-    assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [second]);
+    assert!(cluster.chain(CHAIN).withholds_reads && !cluster.takes_writes(CHAIN));
     cluster.restart(first);
     cluster.until_replicated(seconds(5));
 }
@@ -343,7 +343,7 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
 }
 
 #[test]
-fn an_unreconciled_replica_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected() {
+fn an_unreconciled_replica_in_the_members_failure_domain_is_enough_once_no_other_is_to_be_expected() {
     for is_third_wiped in [true, false] {
         let mut cluster = Cluster::of(6);
         let [head, middle, tail] = cluster.members(CHAIN).try_into().unwrap();
@@ -354,11 +354,15 @@ fn an_unreconciled_replica_in_the_members_failure_domain_joins_once_no_other_is_
             cluster.restart(index);
         }
         cluster.run(seconds(15));
-        assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN).len() == 1);
+        assert!(cluster.chain(CHAIN).withholds_reads && !cluster.takes_writes(CHAIN));
         if is_third_wiped {
             cluster.restart_with_empty_drives(tail);
+        } else {
+            cluster.run(seconds(60));
+            assert!(cluster.chain(CHAIN).withholds_reads && !cluster.takes_writes(CHAIN));
+            assert_eq!(cluster.order(Admin::Forget, tail, None), Response::Done);
         }
-        cluster.until(seconds(if is_third_wiped { 2 } else { 15 }), |cluster| cluster.takes_writes(CHAIN));
+        cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
     }
 }
 

@@ -1,0 +1,253 @@
+//! Chains that lose all their members: what they wait for, and what the operator can bring them back from.
+
+use catena_types::heartbeat::Note;
+use catena_types::{ChainId, JoinStage};
+use catena_wire::manager::{Admin, Response, UnprovenChain};
+
+use super::cluster::{Cluster, State};
+use super::{ms, seconds};
+
+const CHAIN: ChainId = ChainId(0);
+
+fn with_members(servers: usize) -> (Cluster, [usize; 3]) {
+    let cluster = Cluster::of(servers);
+    let members = cluster.members(CHAIN).try_into().unwrap();
+    (cluster, members)
+}
+
+fn reboot(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
+    cluster.restart(index);
+}
+
+fn lose_writes(cluster: &mut Cluster, index: usize) {
+    reboot(cluster, index);
+    cluster.restart_with_old_drives(index);
+}
+
+/// Runs for longer than any chain waits for a lost member, and returns what the status then says of `CHAIN`.
+#[track_caller]
+fn assert_waits(cluster: &mut Cluster) -> UnprovenChain {
+    for _ in 0..400 {
+        cluster.run(ms(100));
+        let chain = cluster.chain(CHAIN);
+        let is_up =
+            |index: &usize| cluster.nodes[*index].state == State::Running && cluster.holds_lease(*index);
+        let has_member = chain.members.iter().any(|member| {
+            let index = cluster.owner(member.target);
+            is_up(&index) && cluster.nodes[index].heartbeat.targets.iter().any(|it| it.id == member.target)
+        });
+        assert!(chain.withholds_reads || !has_member, "it serves: {chain:?}");
+    }
+    let status = cluster.status();
+    assert!(status.warnings.iter().any(|it| it.contains("`catena trust --drives-are-current`")));
+    status.unproven.into_iter().find(|it| it.chain == CHAIN).expect("the status lists the chain")
+}
+
+fn order(cluster: &mut Cluster, order: &Admin) {
+    cluster.until(seconds(5), |cluster| cluster.planner.admin(order, cluster.now) == Response::Done);
+}
+
+fn trust(cluster: &mut Cluster) {
+    let unproven = cluster.status().unproven.iter().map(|it| it.chain).collect();
+    order(cluster, &Admin::Trust(unproven));
+}
+
+/// The power fails, and all but the tail of `CHAIN` reboot.
+fn two_return(servers: usize) -> (Cluster, [usize; 3]) {
+    let (mut cluster, members) = with_members(servers);
+    cluster.set(0..servers, State::Killed);
+    (0..servers).filter(|&index| index != members[2]).for_each(|index| reboot(&mut cluster, index));
+    (cluster, members)
+}
+
+/// The last two members of `CHAIN` die, and the head must commit a write without them.
+fn heirs_dropped() -> (Cluster, [usize; 3]) {
+    let (mut cluster, members) = with_members(3);
+    cluster.set([members[1], members[2]], State::Killed);
+    cluster.run(seconds(8));
+    cluster.note(members[0], CHAIN, Note::BlockedByHeirs);
+    cluster.until(ms(200), |cluster| cluster.heirs(CHAIN).is_empty());
+    cluster.fail_over(true);
+    cluster.set([members[0]], State::Killed);
+    (cluster, members)
+}
+
+#[test]
+fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
+    let ends: [fn(&mut Cluster, usize); 4] = [
+        reboot,
+        Cluster::restart_with_empty_drives,
+        |cluster, tail| assert_eq!(cluster.order(Admin::Forget, tail, None), Response::Done),
+        |cluster, _| trust(cluster),
+    ];
+    for end in ends {
+        let (mut cluster, [.., tail]) = two_return(6);
+        assert_waits(&mut cluster);
+        cluster.fail_over(true);
+        assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, format!("storage-{tail}"));
+        end(&mut cluster, tail);
+        cluster.until(seconds(4), |cluster| {
+            cluster.takes_writes(CHAIN) && !cluster.chain(CHAIN).withholds_reads
+        });
+        assert_eq!(cluster.status().possibly_rolled_back, []);
+    }
+}
+
+#[test]
+fn a_holder_that_has_kept_its_token_ends_the_wait_even_if_it_returns_second() {
+    let (mut cluster, [head, middle, _]) = with_members(3);
+    cluster.set(0..3, State::Killed);
+    reboot(&mut cluster, head);
+    assert_waits(&mut cluster);
+    cluster.restart(middle);
+    cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+}
+
+#[test]
+fn a_token_that_was_kept_only_since_the_outage_proves_nothing() {
+    let (mut cluster, [head, middle, _]) = two_return(3);
+    assert_waits(&mut cluster);
+    for restarted in [&[head][..], &[middle], &[head, middle]] {
+        restarted.iter().for_each(|&index| cluster.restart(index));
+        assert_waits(&mut cluster);
+    }
+}
+
+#[test]
+fn a_member_that_was_found_to_be_behind_proves_nothing_as_an_heir() {
+    let (mut cluster, [head, middle, _]) = with_members(3);
+    cluster.set(0..3, State::Killed);
+    reboot(&mut cluster, head);
+    assert_waits(&mut cluster);
+    cluster.nodes[middle].is_ahead = true;
+    cluster.restart(middle);
+    cluster.until(seconds(2), |cluster| cluster.members(CHAIN) == [middle]);
+    cluster.set([middle], State::Killed);
+    cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [head]);
+    assert_waits(&mut cluster);
+}
+
+#[test]
+fn a_restored_table_still_waits_for_the_third_holder() {
+    let (mut cluster, [.., tail]) = two_return(3);
+    let backup = cluster.back_up();
+    assert_waits(&mut cluster);
+    let rebuild = cluster.rebuild(backup);
+    cluster.restore(rebuild);
+    assert_waits(&mut cluster);
+    cluster.nodes[tail].is_ahead = true;
+    reboot(&mut cluster, tail);
+    cluster.until(seconds(4), |cluster| cluster.takes_writes(CHAIN));
+    assert_eq!(cluster.members(CHAIN)[0], tail);
+}
+
+#[test]
+fn a_fourth_holder_is_compared_too() {
+    let (mut cluster, [head, ..]) = with_members(4);
+    cluster.order(Admin::Drain, head, None);
+    cluster.until(seconds(60), |cluster| cluster.members(CHAIN).len() == 4);
+    let last = cluster.members(CHAIN)[3];
+    cluster.fail_over(false);
+    cluster.set(0..4, State::Killed);
+    (0..4).filter(|&index| index != last).for_each(|index| reboot(&mut cluster, index));
+    assert_waits(&mut cluster);
+    reboot(&mut cluster, last);
+    cluster.until_replicated(seconds(10));
+}
+
+#[test]
+fn dropped_heirs_bring_the_chain_back_at_the_operators_word_and_cannot_be_abandoned() {
+    let (mut cluster, [head, middle, tail]) = heirs_dropped();
+    cluster.restart_with_empty_drives(head);
+    [middle, tail].into_iter().for_each(|index| cluster.restart(index));
+    assert!(assert_waits(&mut cluster).is_behind);
+    assert!(matches!(cluster.planner.admin(&Admin::Abandon(vec![CHAIN]), cluster.now), Response::Refused(_)));
+    trust(&mut cluster);
+    cluster.until_replicated(seconds(10));
+    assert_eq!(cluster.status().possibly_rolled_back, [CHAIN]);
+}
+
+#[test]
+fn dropped_heirs_are_the_second_opinion_when_the_last_member_reboots() {
+    let (mut cluster, members) = heirs_dropped();
+    members.into_iter().for_each(|index| reboot(&mut cluster, index));
+    cluster.until_replicated(seconds(5));
+}
+
+#[test]
+fn the_other_holders_take_over_from_one_that_is_destroyed_before_it_has_served() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.set(0..3, State::Killed);
+    reboot(&mut cluster, head);
+    assert_waits(&mut cluster);
+    cluster.note(head, CHAIN, Note::BlockedByHeirs);
+    cluster.until(ms(200), |cluster| cluster.heirs(CHAIN).is_empty());
+    cluster.restart_with_empty_drives(head);
+    [middle, tail].into_iter().for_each(|index| reboot(&mut cluster, index));
+    cluster.until_replicated(seconds(15));
+}
+
+#[test]
+fn old_copies_bring_the_chain_back_at_the_operators_word_with_a_warning() {
+    for returning in [1, 3] {
+        let (mut cluster, members) = with_members(3);
+        cluster.set(0..3, State::Killed);
+        members[..returning].iter().for_each(|&index| lose_writes(&mut cluster, index));
+        assert!(assert_waits(&mut cluster).is_behind);
+        cluster.fail_over(true);
+        assert_waits(&mut cluster);
+        trust(&mut cluster);
+        cluster
+            .until(seconds(5), |it| it.members(CHAIN).len() == returning && !it.chain(CHAIN).withholds_reads);
+        assert_eq!(cluster.status().possibly_rolled_back.len(), cluster.chains().len());
+    }
+}
+
+#[test]
+fn an_old_copy_is_compared_in_the_background_first_if_no_holder_is_proven() {
+    let (mut cluster, [.., tail]) = two_return(3);
+    assert_waits(&mut cluster);
+    cluster.nodes[tail].is_ahead = true;
+    lose_writes(&mut cluster, tail);
+    cluster.until(seconds(1), |cluster| cluster.chain(CHAIN).joiner.is_some());
+    assert_eq!(cluster.chain(CHAIN).joiner.unwrap().stage, JoinStage::Copying);
+    cluster.until(seconds(5), |cluster| cluster.takes_writes(CHAIN));
+    assert_eq!(cluster.members(CHAIN)[0], tail);
+}
+
+#[test]
+fn a_copy_that_missed_writes_is_named_and_used_only_on_its_own_order() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.set([head], State::Killed);
+    cluster.run(seconds(5));
+    cluster.set([middle, tail], State::Killed);
+    cluster.run(seconds(8));
+    [middle, tail].into_iter().for_each(|index| cluster.restart_with_empty_drives(index));
+    cluster.run(seconds(8));
+    cluster.restart(head);
+    cluster.run(seconds(15));
+    order(&mut cluster, &Admin::Trust(vec![CHAIN]));
+    cluster.run(seconds(15));
+    let status = cluster.status();
+    assert_eq!((cluster.memberships(head), status.unproven.len()), (0, 0));
+    assert_eq!(cluster.owner(status.unavailable[0].older_copies[0]), head);
+    order(&mut cluster, &Admin::TrustOlderCopies(status.unavailable.iter().map(|it| it.chain).collect()));
+    cluster.until_replicated(seconds(15));
+    assert!(cluster.status().possibly_rolled_back.contains(&CHAIN));
+}
+
+#[test]
+fn one_command_brings_every_chain_back_if_a_drive_hangs_after_a_power_cut() {
+    for has_the_newest_version in [false, true] {
+        let mut cluster = Cluster::of(3);
+        cluster.set(0..3, State::Killed);
+        cluster.nodes[usize::from(!has_the_newest_version)].highest.sequence = 9;
+        cluster.nodes[0].mibps = [0; 4];
+        cluster.nodes[0].is_hung = true;
+        (0..3).for_each(|index| reboot(&mut cluster, index));
+        assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, "storage-0");
+        trust(&mut cluster);
+        cluster.until(seconds(5), |cluster| cluster.all_take_writes());
+    }
+}

@@ -1,0 +1,119 @@
+"""Chains that lose all their members at once: what they wait for, and what brings them back."""
+
+import os
+import signal
+
+import pytest
+from harness import (
+    CHUNK,
+    HUNG,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+
+
+def trust_when_asked(lab, is_ready=lambda status: status["unproven"]):
+    """Does what the status says, once."""
+    expect(eventually(lambda: is_ready(lab.status()), seconds=60), "no chain is listed for `catena trust`")
+    command = "catena trust --drives-are-current"
+    expect(any(command in warning for warning in lab.status()["warnings"]), "the status gives no command")
+    lab.admin("trust", "--drives-are-current")
+
+
+def all_chains_wait(status):
+    return len(status["unproven"]) == status["chains"]["total"]
+
+
+def memberships(lab, server):
+    (found,) = [each for each in lab.status()["servers"] if each["name"] == server]
+    return sum(target["chains"] for target in found["targets"])
+
+
+def expect_contents(path, data):
+    found = attempt(read_file, path, seconds=60)
+    expect(found == data, f"the file reads as {summary(found)}")
+
+
+def overwrite(path, data):
+    descriptor = os.open(path, os.O_WRONLY)
+    os.pwrite(descriptor, data, 0)
+    os.fsync(descriptor)
+    os.close(descriptor)
+
+
+@pytest.mark.parametrize("fate", ["destroyed", "rebooted"])
+def test_a_chain_outlives_its_last_member(lab, fate):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    head, middle, tail = lab.members("file")
+    descriptors = [os.open(path, os.O_RDWR) for path in (here, there)]
+    os.pwrite(descriptors[0], b"old", 0)
+    os.pread(descriptors[1], 3, 0)
+    lab.each("pause", middle, tail)
+    in_thread(os.pwrite, descriptors[0], b"new", 0)
+    wait_until(lambda: lab.members("file") == [head], "the chain is down to its head")
+    # To serve the chunk, the head must commit the unfinished write alone.
+    assert attempt(os.pread, descriptors[1], 3, 0) in (b"old", b"new")
+    lab.power_cut(head, middle, tail)
+    if fate == "destroyed":
+        lab.do("wipe", head)
+    lab.each("start", head, middle, tail)
+    if fate == "destroyed":
+        wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
+        trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+    found = attempt(os.pread, descriptors[1], 3, 0, seconds=60)
+    expect(found in (b"old", b"new"), f"the file reads as {summary(found)}")
+
+
+@pytest.mark.parametrize("survivors", [1, 3])
+def test_older_data_survives_when_every_drive_loses_its_last_writes(lab, survivors):
+    lab.up()
+    servers, data = lab.servers(), os.urandom(10 * CHUNK)
+    write_file(lab.path(0, "old"), data)
+    lab.copy_disks(*servers[:survivors])
+    assert lab.becomes_healthy()
+
+    def written():
+        return [server["targets"][0]["counters"]["writes"] for server in lab.status()["servers"]]
+
+    # The manager must hear of writes that the copies lack. The first report may be of earlier ones.
+    for number in range(3):
+        before = written()
+        write_file(lab.path(0, f"new-{number}"), os.urandom(CHUNK))
+        wait_until(lambda: all(map(int.__gt__, written(), before)), "every drive has reported a write")  # noqa: B023
+    lab.power_cut(*servers)
+    lab.roll_back(*servers[:survivors])
+    lab.each("start", *servers[:survivors])
+    trust_when_asked(lab, all_chains_wait)
+    expect_contents(lab.path(1, "old"), data)
+    expect(lab.status()["possibly_rolled_back"], "there is no warning of lost writes")
+
+
+def test_a_write_that_two_drives_lost_is_neither_hidden_nor_destroyed(lab):
+    lab.up()
+    *losers, third = lab.servers()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    # The manager's store goes back too, as if it had had no time to record the drives' last commits.
+    lab.copy_disks("manager-0", *losers)
+    overwrite(here, b"new")
+    lab.signal(signal.SIGSTOP, "manager-0")
+    lab.power_cut(*losers, third)
+    lab.kill("manager-0")
+    lab.roll_back("manager-0", *losers)
+    lab.each("start", "manager-0", *losers)
+    wait_until(
+        lambda: all(memberships(lab, server) > 0 for server in losers) and memberships(lab, third) == 0,
+        "two are back",
+    )
+    found = attempt(read_file, there, seconds=5)
+    expect(found is HUNG, f"without the third drive, the file reads as {summary(found)}")
+    lab.each("start", third)
+    expect_contents(there, b"new")
