@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_store::{Location, Store};
 use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, Handler, Listener, Peer, Role};
@@ -29,8 +29,8 @@ pub struct Config {
     /// The address of one manager, on this machine. Stop all the managers first
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,
-    /// Go on without these storage servers. If one has the only current copies of a chain, its last writes
-    /// are lost
+    /// Go on without these storage servers, or without their missing drives. If those have the only current copies of
+    /// a chain, its last writes are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub without: Vec<String>,
     /// Erase the chain table that the store holds
@@ -88,11 +88,16 @@ async fn collect_heartbeats(
         if missing.is_empty() && last_arrival.elapsed() >= QUIET {
             return Ok(std::mem::take(rebuild));
         }
-        ensure!(
-            last_arrival.elapsed() < TIMEOUT,
-            "nothing was changed, since these storage servers were not heard: {missing}. Start them, and stop every \
-             manager. For any that is gone for good, add --without"
-        );
+        if last_arrival.elapsed() >= TIMEOUT {
+            let drives = rebuild.missing_drives().into_iter().filter(|it| !skipped.contains(&it.server));
+            let drives = Vec::from_iter(drives.map(|drive| drive.to_string())).join(", ");
+            let lacking =
+                if drives.is_empty() { drives } else { format!(" (some run, but lack a drive: {drives})") };
+            bail!(
+                "nothing was changed, since these storage servers were not heard: {missing}{lacking}. Start them with \
+                 all their drives, and stop every manager. For any that is gone for good, add --without"
+            );
+        }
     }
 }
 

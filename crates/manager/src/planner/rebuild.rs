@@ -9,12 +9,15 @@
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
 //! - A membership stays current only if its process had a grant from the lost manager. Any other process is
 //!   admitted as a restart.
+//! - A chain is not restored while the drives that have not reported could have taken it further.
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use catena_types::heartbeat::{Heartbeat, TargetReport};
-use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId, Version};
+use catena_wire::manager::Drives;
 
 use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
 
@@ -76,7 +79,8 @@ impl TableRebuild {
         self.heard.insert(heartbeat.server.clone(), heartbeat).is_none()
     }
 
-    /// The servers that have not reported and may know a later chain version: by name, or else by address.
+    /// The servers that may know a later chain version, because they or some of their drives have not reported: by
+    /// name, or else by address.
     pub fn missing(&self) -> BTreeSet<String> {
         let wanted: BTreeSet<_> =
             self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.server).collect();
@@ -92,7 +96,37 @@ impl TableRebuild {
         let reported: BTreeSet<_> = self.reports().map(|report| report.id).collect();
         let members = self.chains.values().flat_map(Chain::write_path);
         let unknown = members.filter(|it| !known.contains(&it.address) && !reported.contains(&it.target));
-        named.chain(unknown.map(|member| member.address.to_string())).collect()
+        let without_drives = self.missing_drives().into_iter().map(|drive| drive.server);
+        named.chain(unknown.map(|member| member.address.to_string())).chain(without_drives).collect()
+    }
+
+    /// The holders that have not reported although their server has, if a chain may have gone on without the drives
+    /// that have. A drive that was evicted while it was down still takes itself for a member.
+    pub fn missing_drives(&self) -> Vec<Drives> {
+        let reported: BTreeSet<_> = self.reports().map(|report| report.id).collect();
+        let on_record = self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.id);
+        let in_chains = self.chains.values().flat_map(Chain::write_path).map(|member| member.target);
+        let silent: BTreeSet<_> = on_record.chain(in_chains).filter(|id| !reported.contains(id)).collect();
+        // A later version that took writes had `min_copies` members, each of which knows it.
+        let doubtful = self.chains.values().filter(|chain| silent.len() >= usize::from(chain.min_copies));
+        let mut missing = BTreeMap::new();
+        for chain in doubtful {
+            let members = chain.members.iter().map(|member| (member.target, Some(member.address)));
+            let holders = members.chain(chain.heirs.iter().chain(&chain.unreconciled).map(|&id| (id, None)));
+            for (id, address) in holders.filter(|(id, _)| !reported.contains(id)) {
+                missing.extend(self.place_of(id, address).map(|drive| (id, drive)));
+            }
+        }
+        missing.into_values().collect()
+    }
+
+    /// Where a drive was, if its server has reported. The backup does not know a drive that was added later.
+    fn place_of(&self, id: TargetId, address: Option<SocketAddr>) -> Option<Drives> {
+        let record = self.targets.get(&id);
+        let name = self.servers.values().find(|it| record.is_some_and(|record| record.server == it.id));
+        let by_address = || self.heard.values().find(|heartbeat| Some(heartbeat.address) == address);
+        let server = name.map_or_else(by_address, |server| self.heard.get(&server.name))?.server.clone();
+        Some(Drives { server, drive_number: record.map(|record| record.drive_number) })
     }
 
     /// The new era and its records. The lineage ID comes last, so that a partly written store is not taken
@@ -171,13 +205,13 @@ impl TableRebuild {
                 drive_incarnation: 0,
             })
         };
-        let mut holders = BTreeMap::<ChainId, Vec<TargetId>>::new();
+        let mut holders = BTreeMap::<ChainId, Vec<(Version, TargetId)>>::new();
         for report in self.reports() {
             report
                 .inventory
                 .iter()
                 .flatten()
-                .for_each(|it| holders.entry(it.chain).or_default().push(report.id));
+                .for_each(|it| holders.entry(it.chain).or_default().push((it.highest, report.id)));
         }
         let Some((last, model)) = self.chains.last_key_value() else { return Vec::new() };
         let record = |id: ChainId| {
@@ -185,7 +219,7 @@ impl TableRebuild {
             let lost = Chain { id, min_copies: model.min_copies, ..Chain::default() };
             let chain = self.chains.get(&id).unwrap_or(&lost);
             let holders = holders.get(&id).into_iter().flatten().copied();
-            ChainRecord {
+            let mut record = ChainRecord {
                 id,
                 version: ChainVersion(era.first_revision()),
                 revision: era.first_revision() + u64::from(id.0),
@@ -196,11 +230,42 @@ impl TableRebuild {
                 withholds_reads: chain.withholds_reads,
                 // Drives are not told why reads are withheld, so the worse reason is assumed.
                 is_suspect: chain.withholds_reads,
-                former: holders.filter(|&holder| !chain.has_member(holder) && !chain.abandoned).collect(),
+                former: holders
+                    .clone()
+                    .map(|(_, id)| id)
+                    .filter(|&holder| !chain.has_member(holder) && !chain.abandoned)
+                    .collect(),
                 abandoned: chain.abandoned,
                 ..ChainRecord::default()
+            };
+            // Nothing says which of them were holders throughout.
+            chain
+                .unreconciled
+                .iter()
+                .filter_map(|&it| membership(it))
+                .for_each(|it| record.add_former_holder(it.target));
+            // A drive saves its chains a moment after it learns of them, and can have lost power in between.
+            let newest = holders.max().filter(|(newest, _)| newest.chain > chain.version && !chain.abandoned);
+            if let Some(writer) = newest.and_then(|(_, id)| membership(id)) {
+                restart_from(&mut record, writer);
             }
+            record
         };
         (0..=last.0).map(ChainId).map(record).collect()
     }
+}
+
+/// Makes the chain unproven, with `writer` as its only member. The others may have been evicted, so none is relied on.
+fn restart_from(chain: &mut ChainRecord, writer: Membership) {
+    let others = Vec::from_iter(chain.holders().filter(|holder| holder.target != writer.target));
+    chain.members = vec![writer];
+    chain.heirs.clear();
+    chain.former.retain(|&target| target != writer.target);
+    for other in others {
+        chain.add_former_holder(other.target);
+        if !chain.is_unreconciled(other.target) {
+            chain.unreconciled.push(other);
+        }
+    }
+    (chain.is_suspect, chain.withholds_reads) = (true, true);
 }

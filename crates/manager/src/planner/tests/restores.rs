@@ -69,3 +69,34 @@ fn restoring_one_backup_twice_or_after_a_volume_never_repeats_an_era() {
         assert!(last > wanted && cluster.chain(ChainId(1)).version.0 >= last.first_revision());
     }
 }
+
+#[test]
+fn drives_that_may_have_gone_on_without_an_evicted_member_are_named() {
+    let mut cluster = Cluster::of(3);
+    let backup = cluster.back_up();
+    cluster.set([0], State::Killed);
+    cluster.run(seconds(5));
+    cluster.set([0], State::Running);
+    let mut missing_without_a_drive_of = |index: usize| {
+        cluster.nodes[index].heartbeat.targets.pop();
+        cluster.restart(index);
+        cluster.rebuild(backup.clone()).missing()
+    };
+    assert_eq!(missing_without_a_drive_of(1), BTreeSet::new(), "one drive takes no writes alone");
+    assert_eq!(missing_without_a_drive_of(2), ["storage-1", "storage-2"].map(String::from).into());
+}
+
+#[test]
+fn a_chain_with_writes_from_a_version_that_no_drive_remembers_is_compared_before_it_serves() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[1].highest.chain.0 = 1000;
+    cluster.restart(1);
+    let backup = cluster.back_up();
+    let rebuild = cluster.rebuild(backup);
+    cluster.manager_paused = true;
+    cluster.run(seconds(3));
+    cluster.manager_paused = false;
+    cluster.restore(rebuild);
+    assert!(cluster.chains().iter().all(|chain| chain.withholds_reads && cluster.members(chain.id) == [1]));
+    cluster.until_replicated(seconds(5));
+}
