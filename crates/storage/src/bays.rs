@@ -162,7 +162,7 @@ impl State {
 
     /// Closing a drive waits for the disk, so the reference is dropped on another thread.
     fn close(&mut self, target: Arc<Target>, number: u16) {
-        self.closed.push(TargetReport { notes: Vec::new(), ..target.report(number, false, false) });
+        self.closed.push(TargetReport { notes: Vec::new(), ..target.report(number, false, true) });
         spawn_at_default_priority("close-drive", move || drop(target));
     }
 }

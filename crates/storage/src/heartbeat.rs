@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport};
+use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport, TargetReport};
 use catena_types::{FormatLevel, Moment, Release, ReleaseTooOld};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::{HedgedCaller, LeaderClient, check_in_with_metas, lane_bytes_moved, runtime};
@@ -133,6 +133,8 @@ impl<'a> HeartbeatState<'a> {
         let (targets, closed) = server.bays.reports();
         let reports =
             targets.iter().map(|(number, target)| target.report(*number, with_inventory, with_chains));
+        let closed =
+            closed.into_iter().map(|it| TargetReport { chains: it.chains.filter(|_| with_chains), ..it });
         heartbeat.targets = reports.chain(closed).collect();
         heartbeat.unusable = server.bays.unusable();
         let levels = targets.iter().map(|(_, target)| target.lineage_guard.format_level());
