@@ -42,15 +42,22 @@ pub struct Stage {
 /// What the payload of a copy holds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CopyScope {
-    /// The whole chunk. The blocks with these numbers are corrupt at every member, and must read as corrupt
-    /// at the joiner too: holding the chunk back would keep the rest of its chain from ever being copied.
-    Whole { lost_blocks: Vec<u32> },
+    /// The whole chunk.
+    Whole {
+        /// The blocks with these numbers are corrupt at every member. The joiner keeps its own copy of each, if it has
+        /// one, and the rest must read as corrupt there too: holding the chunk back would keep the rest of its chain
+        /// from ever being copied.
+        lost_blocks: Vec<u32>,
+        /// The checksum that each of them should have. The previous release sends none.
+        #[serde(default)]
+        lost_checksums: Vec<u32>,
+    },
     /// The ranges that [`ChunkState::changed_since`] gives for the joiner's committed version, end to end.
     Since(Version),
 }
 
 impl CopyScope {
-    pub const WHOLE: Self = Self::Whole { lost_blocks: Vec::new() };
+    pub const WHOLE: Self = Self::Whole { lost_blocks: Vec::new(), lost_checksums: Vec::new() };
 
     /// The parts of the chunk that the payload holds.
     fn ranges(&self, state: &ChunkState) -> Vec<Range<u32>> {

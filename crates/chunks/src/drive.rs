@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,8 +13,11 @@ use catena_types::{
 
 use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
-use crate::disk::directory::{CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, Label};
+use crate::disk::directory::{
+    CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList,
+};
 use crate::disk::faults::FaultyDisk;
+use crate::disk::runs::subtract;
 use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
 use crate::index::Index;
@@ -25,7 +27,7 @@ use crate::maintenance::Maintenance;
 use crate::patch::{NewVersion, max_bytes};
 use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, NO_CHAIN, Record, encode};
-use crate::{Error, Pinned, Result};
+use crate::{Error, Pinned, Reservation, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
@@ -76,38 +78,12 @@ pub struct Drive {
     continuity_token: u64,
 }
 
-/// Space for one patch. Dropping it frees the space.
-pub struct Reservation {
-    engine: Arc<Engine>,
-    key: Key,
-    patch: Patch,
-    bytes: u64,
-    is_home: bool,
-    class: Class,
-}
-
-impl Reservation {
-    /// Says whether this drive is the one that the chunk's readers will ask first.
-    pub fn at_home(mut self, is_home: bool) -> Self {
-        self.is_home = is_home;
-        self
-    }
-
-    /// Sets the class in which the write waits for the device. By default that follows from its size.
-    pub fn in_class(mut self, class: Class) -> Self {
-        self.class = class;
-        self
-    }
-
-    pub fn is_for(&self, chunk: ChunkId, patch: Patch) -> bool {
-        (self.key.1, self.patch) == (chunk, patch)
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.engine.space.lock().release(self.bytes);
-    }
+/// A whole copy of a chunk, but for some blocks.
+pub struct PartialCopy {
+    /// Has zeros in place of the lost blocks.
+    pub payload: Payload,
+    /// The number of each lost block, and the checksum that it should have.
+    pub lost_blocks: Vec<(u32, u32)>,
 }
 
 impl Drive {
@@ -220,6 +196,16 @@ impl Drive {
     /// Durable on return. An error leaves the drive in use.
     pub fn record_label(&self, label: &Label) -> std::io::Result<()> {
         self.engine.directory.write_sidecar(LABEL_FILE, label)
+    }
+
+    /// What was last given to [`Self::record_lost_chunks`], unless it has been damaged since.
+    pub fn lost_chunks(&self) -> LostList {
+        self.engine.directory.read_sidecar(LOST_FILE).unwrap_or_default()
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_lost_chunks(&self, chunks: &LostList) -> std::io::Result<()> {
+        self.engine.directory.write_sidecar(LOST_FILE, chunks)
     }
 
     /// Whether some process has the drive in `directory` open.
@@ -399,11 +385,14 @@ impl Drive {
             bytes,
             is_home: false,
             class: Class::of_write(patch.length),
+            edges: Vec::new(),
+            may_lose_edges: false,
         })
     }
 
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
-    /// `state.length` must be the length that the patch gives.
+    /// `state.length` must be the length that the patch gives. It is [`Error::Corrupt`], and changes nothing, if a block
+    /// that the patch changes in part is corrupt: see [`Reservation::read_edges`].
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
         // A delete or a fence only adds a record to the log's next batch.
         let _permit =
@@ -444,37 +433,31 @@ impl Drive {
     ) -> Result<()> {
         let _permit = self.enter_to_repair(copy.iter().map(|(_, payload)| *payload));
         let chunk_lock = self.lock_chunk((chain, chunk))?;
-        let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload, &[]));
+        let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload));
         chunk_lock.change_durably(Change::Replace(record.transpose()?))
     }
 
-    /// Like [`Self::install`], but the blocks with these numbers read as corrupt, whatever the payload holds.
+    /// Like [`Self::install`]. Where this drive already has a lost block, it keeps that. The others read as corrupt.
     pub fn install_with_losses(
         &self,
         chain: ChainId,
         chunk: ChunkId,
-        (state, payload): (ChunkState, &Payload),
-        lost_blocks: &[u32],
+        state: ChunkState,
+        copy: &PartialCopy,
     ) -> Result<()> {
-        let _permit = self.enter_to_repair([payload]);
-        let chunk_lock = self.lock_chunk((chain, chunk))?;
-        chunk_lock.change_durably(Change::Replace(Some(self.write_whole(
-            (chain, chunk),
-            state,
-            payload,
-            lost_blocks,
-        )?)))
+        let _permit = self.enter_to_repair([&copy.payload]);
+        self.replace_with_losses(self.lock_chunk((chain, chunk))?, (chain, chunk), state, copy)
     }
 
     /// Like [`Self::install`], for a copy that is the committed version with `parts` laid over it. They are in
-    /// order, and no two touch the same block.
+    /// order, and no two touch the same block. Returns false if a block that they change in part was corrupt: it still is.
     pub fn install_delta(
         &self,
         chain: ChainId,
         chunk: ChunkId,
         state: ChunkState,
         parts: &[Payload],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let _permit = self.enter_to_repair(parts);
         let chunk_lock = self.lock_chunk((chain, chunk))?;
         let mut record = chunk_lock.entry.committed.clone().unwrap_or_default();
@@ -486,27 +469,30 @@ impl Drive {
         if length != state.length {
             return Err(Error::Invalid("the parts do not give the chunk the stated length"));
         }
-        for (reservation, part) in reservations.into_iter().zip(parts) {
+        let mut is_intact = true;
+        for (mut reservation, part) in reservations.into_iter().zip(parts) {
             let length = reservation.patch.length_after(record.state.length);
-            record = self.write(reservation, &record, ChunkState { length, ..state.clone() }, part)?;
+            is_intact &= reservation.read_edges_of(&record, false);
+            let state = ChunkState { length, ..state.clone() };
+            record = self.write(reservation.losing_edges(), &record, state, part)?;
         }
-        chunk_lock
-            .change_durably(Change::Replace(Some(Record { state, ..Arc::unwrap_or_clone(record) }.into())))
+        let record = Record { state, ..Arc::unwrap_or_clone(record) };
+        chunk_lock.change_durably(Change::Replace(Some(record.into()))).map(|()| is_intact)
     }
 
     /// Rewrites the pinned version from a good, whole copy. It does nothing unless that version is the
     /// committed one and nothing is staged; damage that a newer version inherits is found again there.
     pub fn repair(&self, pinned: &Pinned, payload: &Payload) -> Result<()> {
-        let _permit = self.enter_to_repair([payload]);
+        self.repair_with_losses(pinned, &PartialCopy { payload: payload.clone(), lost_blocks: Vec::new() })
+    }
+
+    /// Like [`Self::repair`]. The lost blocks stay where they are, since they may become readable again.
+    pub fn repair_with_losses(&self, pinned: &Pinned, copy: &PartialCopy) -> Result<()> {
+        let _permit = self.enter_to_repair([&copy.payload]);
         let state = &pinned.record.state;
         let current = |entry: &Entry| entry.staged.is_none() && has_version(&entry.committed, state.version);
         let Some(chunk_lock) = self.engine.lock_chunk(pinned.key, current)? else { return Ok(()) };
-        chunk_lock.change_durably(Change::Replace(Some(self.write_whole(
-            pinned.key,
-            state.clone(),
-            payload,
-            &[],
-        )?)))
+        self.replace_with_losses(chunk_lock, pinned.key, state.clone(), copy)
     }
 
     /// Lazily removes the tombstone `version`, if it is still committed and nothing is being staged.
@@ -563,21 +549,32 @@ impl Drive {
         Ok(self.engine.lock_chunk(key, |_| true)?.expect("any entry is wanted"))
     }
 
-    fn write_whole(
-        &self,
-        (chain, chunk): Key,
-        state: ChunkState,
-        payload: &Payload,
-        lost_blocks: &[u32],
-    ) -> Result<Arc<Record>> {
+    fn write_whole(&self, (chain, chunk): Key, state: ChunkState, payload: &Payload) -> Result<Arc<Record>> {
         let reservation = self.reserve(chain, chunk, Patch::replace(state.length))?;
-        let mut record = self.write(reservation, &Record::default(), state, payload)?;
-        for (number, checksum) in (0..).zip(&mut Arc::make_mut(&mut record).checksums) {
-            if lost_blocks.contains(&number) {
-                checksum.0 = !checksum.0;
-            }
+        self.write(reservation, &Record::default(), state, payload)
+    }
+
+    fn replace_with_losses(
+        &self,
+        chunk_lock: ChunkLock<'_>,
+        key: Key,
+        state: ChunkState,
+        copy: &PartialCopy,
+    ) -> Result<()> {
+        let written = self.write_whole(key, state, &copy.payload)?;
+        let mut record = Record::clone(&written);
+        for &(number, checksum) in &copy.lost_blocks {
+            let Some(stored) = record.checksums.get_mut(number as usize) else { continue };
+            stored.0 = checksum;
+            chunk_lock.entry.records().any(|held| record.share_block(number, held));
         }
-        Ok(record)
+        let unused = subtract(written.runs().collect(), record.runs().collect());
+        chunk_lock.change_durably(Change::Replace(Some(record.into())))?;
+        for run in unused {
+            self.engine.data.cache.forget(&run);
+            self.engine.space.lock().free(run);
+        }
+        Ok(())
     }
 
     /// Puts a new version's bytes in free space. They are durable by the time that its record is.
@@ -593,7 +590,10 @@ impl Drive {
         if encode(&state).len() > engine.log.change_limit_bytes() / 2 {
             return Err(Error::Invalid("the chunk's state is too large"));
         }
-        let read_block = |block| self.read_block(reservation.key.1, base, block);
+        if !reservation.read_edges_of(base, false) && !reservation.may_lose_edges {
+            return Err(Error::Corrupt);
+        }
+        let read_block = |block| reservation.edge(base, &block);
         let new_version = NewVersion::new(base, reservation.patch, state, payload, read_block)?;
         reservation.bytes -= new_version.bytes.len() as u64;
         let runs = engine.space.lock().take(new_version.bytes.len() as u64);
@@ -612,17 +612,6 @@ impl Drive {
             is_wanted,
         );
         Ok(Arc::new(record))
-    }
-
-    /// Reads a block that a patch changes only in part. Returns `None` if the block is corrupt.
-    fn read_block(&self, chunk: ChunkId, base: &Record, block: Range<u32>) -> Option<Payload> {
-        let data = &self.engine.data;
-        let infos = BlockInfo::of_blocks(chunk, base, block.clone());
-        data.cache.count_read(&infos);
-        let cached = infos.first().and_then(|info| data.cache.peek(info)).and_then(|bytes| {
-            Payload::verify(block.start, bytes.to_vec().into(), &base.checksums_in(block.clone())).ok()
-        });
-        cached.or_else(|| data.read(base, block).ok())
     }
 }
 

@@ -11,6 +11,7 @@
 //! index      a B-tree of all older changes: records, used space, totals, and digests of ranges of records
 //! scrub      the scrubber's position
 //! lineage    the identity and revision of the latest chain table that the drive has served under
+//! lost       the chunks that have, or may have, a block that no member can supply
 //! chains     the last known version of each of its chains, for rebuilding a lost chain table
 //! ```
 //!
@@ -21,7 +22,7 @@
 //!
 //! | Module | Responsibility |
 //! |---|---|
-//! | `drive`, `pinned`, `reader` | The public calls: reserve, stage and commit a write; pin a version and read it |
+//! | `drive`, `reservation`, `pinned`, `reader` | The public calls: reserve, stage and commit a write; pin a version and read it |
 //! | `engine` | Recovery, group commit and checkpoints |
 //! | `catalog`, `record`, `patch` | In-memory state, the stored description of a chunk, and how a write changes it |
 //! | `log/` | The write-ahead log, its inline data, and the commit watermark |
@@ -53,17 +54,19 @@ mod pinned;
 mod queue;
 mod reader;
 mod record;
+mod reservation;
 mod scrub;
 
 pub use cache::{Cache, CacheStatistics};
-pub use disk::directory::{FORMAT, Label};
+pub use disk::directory::{FORMAT, Label, LostList};
 pub use disk::faults::FAULT_FILE;
 pub use disk::throttle::THROTTLE_FILE;
-pub use drive::{Drive, Options, Reservation};
+pub use drive::{Drive, Options, PartialCopy};
 pub use error::{Error, Result};
 pub use pinned::Pinned;
 pub use queue::{Busy, Class, Permit, Queue};
 pub use reader::{Loan, Part, READ_BUFFER_BYTES, Reader};
+pub use reservation::Reservation;
 pub use scrub::{ScrubPlace, Scrubbed};
 
 /// What `testing/fuzz` needs to tamper with a drive.

@@ -30,6 +30,19 @@ fn written_range(patch: Patch, chunk_length: u32) -> Range<u32> {
     patch.offset / BLOCK_BYTES * BLOCK_BYTES..end.min(chunk_length)
 }
 
+/// The blocks of `base` that a patch changes only in part, and so must read. There are three at most.
+pub fn edge_blocks(base: &Record, patch: Patch) -> impl Iterator<Item = Range<u32>> {
+    let (kept, length) = (base.state.length.min(patch.keep), patch.length_after(base.state.length));
+    let new = patch.offset..patch.offset + patch.length;
+    (0..kept).step_by(BLOCK_BYTES as usize).filter_map(move |start| {
+        let (block, base_block) = (start..length.min(start + BLOCK_BYTES), base.widen(start..start + 1));
+        let is_written = !new.is_empty() && new.start < block.end && start < new.end;
+        let is_changed = is_written || kept < block.end || base_block != block;
+        let is_replaced = new.start <= start && new.end >= kept.min(block.end);
+        (is_changed && !is_replaced).then_some(base_block)
+    })
+}
+
 /// A new version that has no addresses yet.
 pub struct NewVersion {
     record: Record,
@@ -139,7 +152,7 @@ impl Merge<'_> {
         };
         let survivors = [0..new.start.min(kept), new.end.min(kept)..kept];
         if survivors.iter().any(|range| !range.is_empty()) {
-            // The old block is corrupt. A new checksum would make its lost bytes look valid, so the block gets a
+            // The old block is corrupt, and the caller accepts that. A new checksum would make its lost bytes look valid, so the block gets a
             // checksum that fails.
             let Some(old) = read_block(base_block) else { return poison(bytes) };
             survivors.into_iter().for_each(|range| bytes[range.clone()].copy_from_slice(&old.bytes()[range]));

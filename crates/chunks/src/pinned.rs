@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{Payload, block_pieces};
+use catena_types::{ChunkState, Payload, block_pieces};
 
 use crate::Result;
 use crate::engine::Engine;
@@ -23,6 +23,10 @@ impl Pinned {
         self.record.state.length
     }
 
+    pub fn state(&self) -> &ChunkState {
+        &self.record.state
+    }
+
     /// The stored checksum of each block.
     pub fn checksums(&self) -> Vec<u32> {
         self.record.checksums_in(0..self.length())
@@ -37,15 +41,20 @@ impl Pinned {
     }
 
     /// The bytes of `range`, which must be whole blocks of the chunk, read one block at a time. Blocks that are
-    /// unreadable or corrupt are left as zeros, and listed by their ranges in the chunk.
+    /// unreadable or corrupt, and not in the cache, are left as zeros, and listed by their ranges in the chunk.
     pub fn read_intact(&self, range: Range<u32>) -> (Vec<u8>, Vec<Range<usize>>) {
         let (start, mut bytes) = (range.start as usize, vec![0; range.len()]);
         let blocks = block_pieces(0, bytes.len()).filter(|block| {
-            let read = self.read((start + block.start) as u32..(start + block.end) as u32);
-            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_err()
+            let range = (start + block.start) as u32..(start + block.end) as u32;
+            let read = self.read(range.clone()).ok().or_else(|| self.cached_block(range));
+            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_none()
         });
         let bad = blocks.map(|block| start + block.start..start + block.end).collect();
         (bytes, bad)
+    }
+
+    fn cached_block(&self, block: Range<u32>) -> Option<Payload> {
+        self.engine.data.cached_block(self.key.1, &self.record, block)
     }
 
     /// Verifies the whole chunk as it is on the device.

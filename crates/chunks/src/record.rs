@@ -97,6 +97,21 @@ impl Record {
         self.checksums[blocks].iter().map(|checksum| checksum.0).collect()
     }
 
+    /// Takes a block's place on the drive from `other`, if that is the same block.
+    pub fn share_block(&mut self, number: u32, other: &Self) -> bool {
+        let start = number * BLOCK_BYTES;
+        let block = self.widen(start..start + 1);
+        let is_same = !block.is_empty()
+            && other.widen(start..start + 1) == block
+            && other.checksums_in(block.clone()) == self.checksums_in(block.clone())
+            && !self.state.is_overwritten_since(other.state.version, &block);
+        if is_same {
+            let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
+            self.extents = before.chain(other.extents_in(block)).chain(after).collect();
+        }
+        is_same
+    }
+
     pub fn runs(&self) -> impl Iterator<Item = Run> {
         self.extents.iter().map(|extent| extent.run())
     }

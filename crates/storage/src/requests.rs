@@ -43,6 +43,7 @@ impl LaneHandler for Server {
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
             // `read` has already freed the lent pages, when it saw these bytes arrive.
             Request::Ack => Ok(()),
+            Request::ReadStored(read) if role == Role::Server => self.read_stored(lane, &read),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_peer_data(lane),
             Request::Probe { sender: asker } if role == Role::Server => {
@@ -69,6 +70,7 @@ impl LaneHandler for Server {
                 answer_operator(lane, self.bays.remove(number))
             }
             Request::List { .. }
+            | Request::ReadStored(_)
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => self.refuse(lane, Refusal::Forbidden),
@@ -104,6 +106,19 @@ impl Server {
             loan.repay();
         }
         Ok(())
+    }
+
+    fn read_stored(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
+        let target = self.target(read.route.target).ok_or(Refusal::Unavailable);
+        let stored = target.and_then(|target| {
+            let _admitted = self.admit_reader(&target, &lane.peer())?;
+            target.read_stored(read)
+        });
+        lane.set_deadline(Instant::now() + MAX_WAIT);
+        match stored {
+            Ok((data, bytes)) => lane.queue(&Response::Data(data)).and_then(|()| lane.send_bytes(&bytes)),
+            Err(refusal) => self.refuse(lane, refusal),
+        }
     }
 
     /// Returns the memory that the socket has borrowed, if it has borrowed any.
@@ -211,7 +226,14 @@ impl Server {
             return pass_to_head(lane, &handle, head, route, write, payload);
         }
         handle.target.meter.count_ordered(write.chunk.inode, length.into());
-        let (answers, mut in_flight) = handle.submit_write(route.version, write, patch, payload, origin);
+        let (answers, mut in_flight) = match handle.submit_write(route.version, write, patch, payload, origin)
+        {
+            Ok(submitted) => submitted,
+            Err(refusal) => {
+                lane.set_deadline(Instant::now() + MAX_WAIT);
+                return self.refuse(lane, refusal);
+            }
+        };
         // A late answer may mean that the forwarded write was lost. The replica does not send it again while its
         // `InFlight` exists, so this thread gives that up.
         let mut end_in_flight =

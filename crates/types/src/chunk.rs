@@ -70,6 +70,12 @@ impl ChunkState {
         let is_sane = ranges.iter().all(|range| range.start < range.end && range.end <= self.length);
         (is_sane && (base == self.version || !ranges.is_empty())).then_some(ranges)
     }
+
+    /// Whether one of the writes that are remembered has changed a part of `range` since `older`.
+    pub fn is_overwritten_since(&self, older: Version, range: &Range<u32>) -> bool {
+        let mut since = self.overwrites.iter().filter(|overwrite| overwrite.base >= older);
+        since.any(|overwrite| overwrite.range.start < range.end && range.start < overwrite.range.end)
+    }
 }
 
 /// One write to one chunk. It truncates the chunk to at most `keep` bytes, then writes `length` bytes at `offset`. A

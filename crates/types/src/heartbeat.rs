@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Release, TargetId, Version};
+use crate::{
+    CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Member, Release, TargetId, Version,
+};
 
 /// How often a storage server reports to the manager.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -148,6 +150,9 @@ pub struct TargetReport {
     pub hot_files: Option<Vec<FileTraffic>>,
     /// The replicas' requests to the manager. Each is repeated in every heartbeat for as long as it applies.
     pub notes: Vec<ReplicaNote>,
+    /// The chains in which it has, or may have, a block that no member can supply. No older than the notes.
+    #[serde(default)]
+    pub lost_chains: Vec<ChainId>,
 }
 
 /// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.
@@ -325,4 +330,7 @@ pub struct Grant {
     pub probes: Vec<(u64, ProbeSubject)>,
     /// The cluster's format level.
     pub format_level: FormatLevel,
+    /// For each of the server's [`TargetReport::lost_chains`], the drives besides its members that have a copy of it.
+    #[serde(default)]
+    pub other_copies: Vec<(ChainId, Member)>,
 }

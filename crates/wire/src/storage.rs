@@ -76,6 +76,10 @@ pub enum Request {
     },
     /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_ack`]. Not answered.
     Ack,
+    /// From servers only, for a repair. Reads what a drive stores, whatever its part in the chain: it needs no lease,
+    /// and never waits for a write. It gets `read.cached_version` if the drive has that, and else the committed
+    /// version. Answered with `Data`, in which a block that is corrupt there fails its checksum, or with `Refused`.
+    ReadStored(Read),
 }
 
 /// A request for a range of one chunk.
@@ -189,7 +193,7 @@ impl Request {
                 Some(*route)
             }
             Self::Inspect { route, .. } => Some(*route),
-            Self::ReadUnlessOverloaded { read, .. } => Some(read.route),
+            Self::ReadUnlessOverloaded { read, .. } | Self::ReadStored(read) => Some(read.route),
             Self::Ack => None,
             Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }

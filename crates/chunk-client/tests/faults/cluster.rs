@@ -197,6 +197,7 @@ impl LaneHandler for Node {
             Request::Peer
             | Request::Probe { .. }
             | Request::Ack
+            | Request::ReadStored(_)
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {

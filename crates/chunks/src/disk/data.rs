@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, mem};
 
-use catena_types::{Buffer, Payload};
+use catena_types::{Buffer, ChunkId, Payload};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, fadvise};
 
 use super::directory::{DATA_PREFIX, Directory, data_file_number};
 use super::runs::{Run, length, whole_units};
 use super::throttle::Throttle;
-use crate::cache::DriveCache;
+use crate::cache::{BlockInfo, DriveCache};
 use crate::disk::{DiskFile, unless_full};
 use crate::log::inline::Piece;
 use crate::queue::Queue;
@@ -157,6 +157,12 @@ impl Data {
         })?;
         buffer.truncate(range.len());
         Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
+    }
+
+    /// One block of a chunk, verified, if it is in the cache.
+    pub fn cached_block(&self, chunk: ChunkId, record: &Record, block: Range<u32>) -> Option<Payload> {
+        let bytes = self.cache.peek(BlockInfo::of_blocks(chunk, record, block.clone()).first()?)?;
+        Payload::verify(block.start, bytes.to_vec().into(), &record.checksums_in(block)).ok()
     }
 
     /// Reads whole blocks of a chunk into the start of `buffer`, which must be page-aligned and have room for whole

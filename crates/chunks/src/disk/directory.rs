@@ -3,6 +3,7 @@
 //! The identity is written under a temporary name before anything else, and renamed after everything else. While the
 //! temporary name exists, the directory counts as unformatted, so a format can crash at any point.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::Lineage;
-use catena_types::{ClusterId, FormatLevel, TargetId, checksum};
+use catena_types::{ChainId, ChunkId, ClusterId, FormatLevel, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,9 +32,10 @@ const LINEAGE_FILE: &str = "lineage";
 pub const CHAINS_FILE: &str = "chains";
 pub const LABEL_FILE: &str = "label";
 pub const SCRUB_FILE: &str = "scrub";
+pub const LOST_FILE: &str = "lost";
 pub const FORMAT_LEVEL_FILE: &str = "format-level";
 /// Small checksummed files beside the log and the index, each of which is replaced whole.
-const SIDECAR_FILES: [&str; 4] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE];
+const SIDECAR_FILES: [&str; 5] = [CHAINS_FILE, LOST_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.
@@ -43,6 +45,14 @@ pub struct Label {
     pub server: String,
     /// The drive's number in that server.
     pub number: u16,
+}
+
+/// The chunks that have, or may have, a block which no member of their chain can supply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostList {
+    pub chunks: BTreeSet<(ChainId, ChunkId)>,
+    /// The chains that have further such chunks, each with a chunk that those all follow.
+    pub unlisted: BTreeMap<ChainId, Option<ChunkId>>,
 }
 
 /// A drive's directory, locked against other processes for as long as this value exists.

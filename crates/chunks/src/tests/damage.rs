@@ -173,6 +173,51 @@ fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
     assert_eq!(drive.state(CHAIN, chunk(0)), Ok(Some(state(2, 9))), "a late repair must not undo a write");
 }
 
+fn write_losing_edges(drive: &Drive, index: u64, sequence: u64, patch: Patch) {
+    let length = patch.length_after(drive.state(CHAIN, chunk(index)).unwrap().unwrap().length);
+    let reservation = drive.reserve(CHAIN, chunk(index), patch).unwrap().losing_edges();
+    drive
+        .stage(reservation, state(sequence, length), &payload(sequence, patch.offset, patch.length))
+        .unwrap();
+    drive.commit(CHAIN, chunk(index), version(sequence));
+}
+
+#[test]
+fn a_patch_of_a_corrupt_block_is_staged_once_the_block_is_supplied() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    write(&drive, 0, 1, Patch::replace(1000)).unwrap();
+    flip_in_chunk(&drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap(), 100);
+    let mut reservation = drive.reserve(CHAIN, chunk(0), Patch::overwrite(1000, 10)).unwrap();
+    for seed in [9, 1] {
+        let base = reservation.read_edges().unwrap().expect("only the right bytes will do");
+        reservation.supply_edges(&base, &payload(seed, 0, 1000));
+    }
+    drive.stage(reservation, state(2, 1010), &payload(2, 1000, 10)).unwrap();
+    let read = drive.pin(CHAIN, chunk(0), version(2)).unwrap().unwrap().read(0..1010).unwrap();
+    assert_eq!(read.bytes()[..], [&payload(1, 0, 1000).bytes()[..], payload(2, 1000, 10).bytes()].concat());
+}
+
+#[test]
+fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    let (length, block) = (3 * BLOCK_BYTES, BLOCK_BYTES as usize);
+    write(&drive, 0, 1, Patch::replace(length)).unwrap();
+    let (old, mut bytes) = (payload(1, 0, length), payload(2, 0, length).bytes().to_vec());
+    bytes[block..].fill(0);
+    let lost_blocks = vec![(1, old.checksums()[1]), (2, payload(2, 0, length).checksums()[2])];
+    let copy = crate::PartialCopy { payload: Payload::checksummed(0, bytes.into()), lost_blocks };
+    drive.install_with_losses(CHAIN, chunk(0), state(2, length), &copy).unwrap();
+    drop(drive);
+    let drive = open(directory.path()).unwrap();
+    (1..9).for_each(|index| write(&drive, index, 1, Patch::replace(length)).unwrap());
+    let (found, lost) = drive.pin(CHAIN, chunk(0), version(2)).unwrap().unwrap().read_intact(0..length);
+    assert!(found[..block] == copy.payload.bytes()[..block]);
+    assert!(found[block..2 * block] == old.bytes()[block..2 * block]);
+    assert_eq!(lost, Vec::from_iter(std::iter::once(2 * block..3 * block)));
+}
+
 #[test]
 fn a_patch_does_not_launder_a_corrupt_block() {
     let cut = Patch { keep: 500, offset: 0, length: 0 };
@@ -184,9 +229,10 @@ fn a_patch_does_not_launder_a_corrupt_block() {
         write(&drive, index, 1, Patch::replace(1000)).unwrap();
         flip_in_chunk(&drive.pin(CHAIN, chunk(index), version(1)).unwrap().unwrap(), 100);
         let read = |sequence| drive.pin(CHAIN, chunk(index), version(sequence)).unwrap().unwrap().read(0..1);
-        write(&drive, index, 2, patch).unwrap();
+        assert_eq!(write(&drive, index, 2, patch), Err(Error::Corrupt), "{patch:?}");
+        write_losing_edges(&drive, index, 2, patch);
         assert_eq!(read(2), Err(Error::Corrupt), "{patch:?}");
-        write(&drive, index, 3, Patch::overwrite(300, 1)).unwrap();
+        write_losing_edges(&drive, index, 3, Patch::overwrite(300, 1));
         assert_eq!(read(3), Err(Error::Corrupt), "{patch:?}, patched again");
         write(&drive, index, 4, Patch::overwrite(0, BLOCK_BYTES)).unwrap();
         assert_eq!(read(4), Ok(payload(4, 0, BLOCK_BYTES)));

@@ -126,6 +126,7 @@ pub(super) struct Report {
     pub is_file_system_full: bool,
     pub refused_chains: Vec<ChainId>,
     pub has_lost_blocks: bool,
+    pub lost_chains: Vec<ChainId>,
     pub warning: Option<String>,
     pub inventory: Option<BTreeMap<ChainId, ChainInventory>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
@@ -145,6 +146,7 @@ impl Report {
         self.is_file_system_full = report.is_file_system_full;
         self.refused_chains.clone_from(&report.refused_chains);
         self.has_lost_blocks = report.has_lost_blocks;
+        self.lost_chains.clone_from(&report.lost_chains);
         self.warning.clone_from(&report.warning);
         self.stalled_us = report.stalled_us;
         self.counters_at_measure.get_or_insert(report.counters);

@@ -158,6 +158,7 @@ impl Planner {
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
             format_level: self.upgrade.level,
+            other_copies: self.other_copies(heartbeat),
         }
     }
 
@@ -182,6 +183,7 @@ impl Planner {
                     && chain.members.len() >= usize::from(self.settings.copies)
                     && chain.members.iter().all(|&membership| self.fleet.is_serving(membership))
                     && !self.watched.contains(&chain.id)
+                    && !self.has_lost_blocks(chain)
                     && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
         };
         let held = report

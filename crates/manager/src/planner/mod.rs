@@ -40,6 +40,7 @@
 //! |---|---|
 //! | `placement` | Creates chains, and chooses the targets for new chains, spares and moves |
 //! | `progress` | Detects drives, links and paths that are up but slow or stalled |
+//! | `lost_blocks` | Keeps the other copies of a chain whose members lack a block, and tells the members of them |
 //! | `admin` | Checks and records operators' orders |
 //! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
 //! | `upgrade` | Tracks the nodes' releases, and raises the format level |
@@ -69,6 +70,7 @@ mod fleet;
 mod joins;
 mod leases;
 mod lineage;
+mod lost_blocks;
 mod membership;
 mod placement;
 mod progress;

@@ -156,7 +156,7 @@ pub struct Membership {
 }
 
 impl Membership {
-    fn member(self) -> Member {
+    pub fn member(self) -> Member {
         Member { target: self.target, address: self.address }
     }
 }

@@ -16,9 +16,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use catena_chain::{Action, CopyScope, Envelope, Event, Index, Message, Replica, Ticket};
-use catena_chunks::{Class, Error, Pinned, Reservation};
+use catena_chunks::{Class, Error, PartialCopy, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
     Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, RangeDigest, Refusal, Version,
@@ -29,6 +30,10 @@ use self::forward::Forward;
 use self::inline_work::InlineWork;
 use crate::budget::Budget;
 use crate::target::{Target, involves};
+
+/// How long a member tries to get a write's edge blocks. It outlasts the eviction of a member that does not answer.
+const EDGE_TIMEOUT: Duration = Duration::from_secs(6);
+const EDGE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The replica's reply to a client's read or write.
 pub enum Answer {
@@ -314,9 +319,28 @@ impl ReplicaHandle {
         tombstones.record(self.id, chunk, &state);
         let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
         let home = chunk.home(self.chain().members.iter().map(|member| member.target));
-        let reservation = reservation.at_home(home == Some(self.target.id));
+        let reservation = self.with_edges(chunk, reservation.at_home(home == Some(self.target.id)))?;
         meter.time_write(drive, patch.length, || drive.stage(reservation, state, payload))?;
         Ok(Event::Staged { chunk })
+    }
+
+    /// A write that has been ordered cannot be refused, and a member must not acknowledge what it cannot read back. The
+    /// head has just read the edge blocks, so some drive should have them. If none does, the error stops this drive,
+    /// which leaves the old version as it is.
+    fn with_edges(&self, chunk: ChunkId, mut reservation: Reservation) -> Result<Reservation, Error> {
+        let deadline = Instant::now() + EDGE_TIMEOUT;
+        while self.gather_edges(chunk, &mut reservation).is_err() {
+            if !self.chain().has_member(self.target.id) {
+                // The members may be past the old version. They have the new one, from which this is repaired.
+                self.target.lost_chunks.record(self.id, chunk, false);
+                return Ok(reservation.losing_edges());
+            }
+            if Instant::now() >= deadline || self.target.has_failed() {
+                return Err(Error::Corrupt);
+            }
+            std::thread::sleep(EDGE_RETRY_INTERVAL);
+        }
+        Ok(reservation)
     }
 
     fn install(
@@ -331,12 +355,18 @@ impl ReplicaHandle {
         let _store = meter.store();
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
-            (Some(state), CopyScope::Whole { lost_blocks }) => {
-                drive.install_with_losses(self.id, chunk, (state, payload), lost_blocks)
+            (Some(state), CopyScope::Whole { lost_blocks, lost_checksums }) => {
+                let copy = partial_copy(payload, lost_blocks, lost_checksums);
+                let saved = if lost_blocks.is_empty() { Ok(()) } else { self.save_as_lost(chunk) };
+                saved.and_then(|()| drive.install_with_losses(self.id, chunk, state, &copy))
             }
             (Some(state), CopyScope::Since(_)) => {
                 let parts = scope.unpack(&state, payload);
-                drive.install_delta(self.id, chunk, state, &parts)
+                drive.install_delta(self.id, chunk, state, &parts).map(|is_intact| {
+                    if !is_intact {
+                        self.target.lost_chunks.record(self.id, chunk, false);
+                    }
+                })
             }
         };
         meter.count(|counters| counters.copied_bytes += payload.bytes().len() as u64);
@@ -345,6 +375,22 @@ impl ReplicaHandle {
             outcome => outcome.map(|()| Event::Installed { chunk, fitted: true }),
         }
     }
+
+    /// A joiner that cannot save this must not become a member, as if it had no room for the copy.
+    fn save_as_lost(&self, chunk: ChunkId) -> Result<(), Error> {
+        self.target.lost_chunks.record(self.id, chunk, false);
+        self.target.lost_chunks.save(&self.target.drive).map_err(|_| Error::NoSpace)
+    }
+}
+
+/// A lost block whose checksum is not known gets one that its zeros do not match.
+fn partial_copy(payload: &Payload, lost_blocks: &[u32], lost_checksums: &[u32]) -> PartialCopy {
+    let with_checksum = |(place, &number): (usize, &u32)| {
+        let unknown = !payload.checksums().get(number as usize)?;
+        Some((number, lost_checksums.get(place).copied().unwrap_or(unknown)))
+    };
+    let lost_blocks = lost_blocks.iter().enumerate().filter_map(with_checksum).collect();
+    PartialCopy { payload: payload.clone(), lost_blocks }
 }
 
 fn recover(target: &Target, id: ChainId) -> Replica {

@@ -145,7 +145,7 @@ impl ReplicaHandle {
             if handle.chain().version != envelope.version {
                 return;
             }
-            let Some(payload) = handle.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
+            let Some(payload) = handle.read_for_copy(&mut envelope, chunk, &pinned) else { return };
             drop(permit);
             let peer_data = PeerData::new(envelope, COPY_HOP, is_background, &payload);
             Forward::send_copy(send_guard, to, peer_data, payload);
@@ -154,18 +154,13 @@ impl ReplicaHandle {
 
     /// If the local copy is corrupt, sends the whole chunk as far as it can be repaired, and changes the envelope to
     /// say so.
-    fn read_for_copy(
-        &self,
-        envelope: &mut Envelope,
-        chunk: ChunkId,
-        version: Version,
-        pinned: &Pinned,
-    ) -> Option<Payload> {
+    fn read_for_copy(&self, envelope: &mut Envelope, chunk: ChunkId, pinned: &Pinned) -> Option<Payload> {
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
-                let RepairedChunk { payload, lost_blocks } = self.repair(chunk, version, pinned)?;
-                *scope = CopyScope::Whole { lost_blocks };
-                Some(payload)
+                let RepairedChunk { copy, is_final } = self.repair(chunk, pinned);
+                let (lost_blocks, lost_checksums) = copy.lost_blocks.into_iter().unzip();
+                *scope = CopyScope::Whole { lost_blocks, lost_checksums };
+                is_final.then_some(copy.payload)
             }
             (outcome, _) => self.target.check(outcome),
         }

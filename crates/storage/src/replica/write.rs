@@ -3,7 +3,8 @@
 //! Reads of the chain need the replica's lock, so a write must not hold it while it waits for the drive or the
 //! network. [`ReplicaHandle::write`] therefore has three steps:
 //!
-//! 1. **Before the lock**, it reserves space on the drive.
+//! 1. **Before the lock**, it reserves space on the drive. The head also reads the blocks that the write changes only in
+//!    part, and refuses the write if no drive has them: once it is ordered, it cannot be refused for that.
 //! 2. **Under the lock**, the protocol orders the write, and returns two actions: forward it, and stage it.
 //! 3. **After the lock**, those actions run: on this thread for a small write ([`InlineWork`]), else on thread pools.
 //!
@@ -15,7 +16,7 @@ use std::sync::mpsc::Receiver;
 
 use catena_chain::{Envelope, Event};
 use catena_chunks::Reservation;
-use catena_types::{ChainVersion, ChunkId, Patch, Payload, Write};
+use catena_types::{ChainVersion, ChunkId, Patch, Payload, Refusal, Write};
 
 use super::forward::InFlight;
 use super::inline_work::InlineWork;
@@ -33,10 +34,12 @@ impl ReplicaHandle {
         patch: Patch,
         payload: Payload,
         origin: Origin,
-    ) -> (Receiver<Answer>, Option<InFlight>) {
-        self.write(write.chunk, patch, origin, |inline_work| {
+    ) -> Result<(Receiver<Answer>, Option<InFlight>), Refusal> {
+        let mut reservation = self.reserve_before_lock(write.chunk, patch);
+        reservation.iter_mut().try_for_each(|reservation| self.gather_edges(write.chunk, reservation))?;
+        Ok(self.write(patch, origin, reservation, |inline_work| {
             self.submit(inline_work, |ticket| Event::Write { ticket, chain_version, write, payload })
-        })
+        }))
     }
 
     /// Starts a write from the predecessor, whose `Stage` message is in `envelope`. If this thread has forwarded the
@@ -49,21 +52,21 @@ impl ReplicaHandle {
         payload: Payload,
         origin: Origin,
     ) -> Option<InFlight> {
-        let ((), in_flight) = self.write(chunk, patch, origin, |inline_work| {
+        let reservation = self.reserve_before_lock(chunk, patch);
+        let ((), in_flight) = self.write(patch, origin, reservation, |inline_work| {
             self.step_locked(&mut self.lock(), inline_work, Event::Peer { envelope, payload });
         });
         in_flight
     }
 
-    /// The three steps. `step_replica` is the second: it takes the lock, and releases it before it returns.
+    /// The last two steps. `step_replica` takes the lock, and releases it before it returns.
     fn write<T>(
         self: &Arc<Self>,
-        chunk: ChunkId,
         patch: Patch,
         origin: Origin,
+        reservation: Option<Reservation>,
         step_replica: impl FnOnce(&mut InlineWork) -> T,
     ) -> (T, Option<InFlight>) {
-        let reservation = self.reserve_before_lock(chunk, patch);
         let mut inline_work = InlineWork::for_write(&self.target, patch, origin, reservation);
         let result = step_replica(&mut inline_work);
         (result, inline_work.run_after_lock(self))

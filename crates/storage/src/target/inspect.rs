@@ -34,9 +34,11 @@ impl ReplicaHandle {
         if !matches!(outcome, Err(Error::Corrupt)) {
             return self.target.check(outcome).map(|()| copy).ok_or(Refusal::Unavailable);
         }
-        let repaired = self.repair(copy.chunk, copy.version, pinned).ok_or(Refusal::Unavailable)?;
-        let condition =
-            if repaired.lost_blocks.is_empty() { CopyCondition::Repaired } else { CopyCondition::Corrupt };
+        let condition = match self.repair(copy.chunk, pinned) {
+            repaired if repaired.is_whole() => CopyCondition::Repaired,
+            repaired if repaired.is_final => CopyCondition::Corrupt,
+            _ => return Err(Refusal::Unavailable),
+        };
         Ok(ChunkCopy { condition, ..copy })
     }
 }

@@ -159,7 +159,7 @@ fn scrub_chunk(handle: &ReplicaHandle, chunk: ChunkId, state: &ChunkState) -> Op
     let took = began.elapsed();
     drop(permit);
     match outcome {
-        Err(Error::Corrupt) => drop(handle.repair(chunk, state.version, &pinned)),
+        Err(Error::Corrupt) => drop(handle.repair(chunk, &pinned)),
         outcome => target.check(outcome)?,
     }
     drop(pinned);

@@ -3,6 +3,7 @@
 mod health;
 mod inspect;
 mod lineage;
+mod lost_chunks;
 mod maintenance;
 mod meter;
 pub(crate) mod probe;
@@ -23,8 +24,9 @@ use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
-use self::health::{LostChunks, RecentDamage};
+use self::health::RecentDamage;
 use self::lineage::LineageGuard;
+use self::lost_chunks::LostChunks;
 use self::maintenance::Tombstones;
 use self::meter::Meter;
 use crate::admission::Shares;
@@ -99,12 +101,12 @@ impl Target {
             id: drive.id(),
             lineage_guard: LineageGuard::new(&drive),
             space: drive.space().into(),
+            lost_chunks: LostChunks::load(&drive),
             drive,
             open_sequence,
             peers,
             meter: Meter::default(),
             damage: RecentDamage::default(),
-            lost_chunks: LostChunks::default(),
             shares: Shares::default(),
             hot_read_lock: ().into(),
             tombstones: Tombstones::default(),
@@ -148,6 +150,7 @@ impl Target {
     /// Passes a grant's chains, leases and discard orders to the replicas. It never waits for the drive.
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
         self.lineage_guard.observe(grant);
+        self.lost_chunks.set_other_copies(&grant.other_copies);
         for chain in &grant.chains {
             let handle =
                 if involves(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
@@ -193,6 +196,7 @@ impl Target {
             newest_committed: if with_inventory { self.drive.newest_committed() } else { Vec::new() },
             hot_files,
             notes,
+            lost_chains: self.lost_chunks.chains(),
         }
     }
 

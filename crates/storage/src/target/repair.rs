@@ -1,40 +1,59 @@
-//! Repairs a copy whose bytes are unreadable or fail their checksums, from other members' copies of the same version.
+//! Repairs a copy whose bytes are unreadable or fail their checksums, from the other members' copies, and then from
+//! those that former members still have.
 //!
 //! Repair works block by block, so a chunk survives damage to every copy unless all copies lose the same block. The
-//! chain protocol is not involved: the version does not change, so readers see no difference.
+//! chain protocol is not involved: the version does not change, so readers see no difference. Nor does a repair wait for
+//! the protocol, because a write or a resync may be waiting for the repair.
 
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use catena_chunks::{Error, Pinned};
+use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
 use catena_types::{BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, checksum};
-use catena_wire::storage::{Read, Request, Response, Route};
+use catena_wire::storage::{Data, Read, Request, Response, Route};
 
 use crate::replica::ReplicaHandle;
+use crate::target::Target;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first that knows [`Request::ReadStored`].
+const READ_STORED_PROTOCOL_VERSION: u16 = 8;
 
-/// The result of a repair: every block of a chunk for which some member had a good copy.
+/// The result of a repair.
 pub struct RepairedChunk {
-    /// The whole chunk, with zeros for what is lost.
-    pub payload: Payload,
-    /// The numbers of the blocks that are corrupt at every member.
-    pub lost_blocks: Vec<u32>,
+    /// Every block for which some drive had a good copy.
+    pub copy: PartialCopy,
+    /// False if a block is missing and some member could not be asked, because it is busy, down or has another version.
+    pub is_final: bool,
+}
+
+impl RepairedChunk {
+    pub fn is_whole(&self) -> bool {
+        self.copy.lost_blocks.is_empty()
+    }
+
+    /// What to tell a client that needs one of the lost blocks.
+    fn refusal(&self, chain: &Chain) -> Refusal {
+        // An heir or an unreconciled replica may have the block, and will be asked once it is back.
+        let is_everywhere = self.is_final && chain.heirs.is_empty() && chain.unreconciled.is_empty();
+        if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable }
+    }
 }
 
 /// A chunk that is being pieced together.
-struct Reassembly {
+struct Reassembly<'a> {
+    own: &'a Pinned,
     bytes: Vec<u8>,
     /// In order.
     missing: Vec<Range<usize>>,
 }
 
-impl Reassembly {
-    fn from_own_copy(pinned: &Pinned) -> Self {
-        let (bytes, missing) = pinned.read_intact(0..pinned.length());
-        Self { bytes, missing }
+impl<'a> Reassembly<'a> {
+    fn from_own_copy(own: &'a Pinned) -> Self {
+        let (bytes, missing) = own.read_intact(0..own.length());
+        Self { own, bytes, missing }
     }
 
     /// From the first missing block to the last.
@@ -42,12 +61,20 @@ impl Reassembly {
         Some(self.missing.first()?.start..self.missing.last()?.end)
     }
 
-    /// Takes what is missing and intact from a member's bytes, which start at `offset`.
-    fn fill(&mut self, offset: usize, theirs: &[u8], checksums: &[u32]) {
+    /// Takes what is missing and intact from another drive's bytes. A block of another version will do if it has the
+    /// checksum that is wanted, and is not known to have changed.
+    fn fill(&mut self, data: &Data, theirs: &[u8]) {
+        let (state, own_checksums, offset) = (self.own.state(), self.own.checksums(), data.offset as usize);
         self.missing.retain(|block| {
-            let found = &theirs[block.start - offset..][..block.len()];
-            let is_intact =
-                checksums.get((block.start - offset) / BLOCK_BYTES as usize) == Some(&checksum(found));
+            let Some(found) = theirs.get(block.start - offset..block.end - offset) else { return true };
+            let wanted = if data.version == state.version {
+                data.checksums.get((block.start - offset) / BLOCK_BYTES as usize)
+            } else {
+                let is_changed =
+                    state.is_overwritten_since(data.version, &(block.start as u32..block.end as u32));
+                own_checksums.get(block.start / BLOCK_BYTES as usize).filter(|_| !is_changed)
+            };
+            let is_intact = wanted == Some(&checksum(found));
             if is_intact {
                 self.bytes[block.clone()].copy_from_slice(found);
             }
@@ -55,9 +82,11 @@ impl Reassembly {
         });
     }
 
-    fn finish(self) -> RepairedChunk {
-        let lost_blocks = self.missing.iter().map(|block| block.start as u32 / BLOCK_BYTES).collect();
-        RepairedChunk { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
+    fn finish(self) -> PartialCopy {
+        let (checksums, numbers) =
+            (self.own.checksums(), self.missing.iter().map(|it| it.start / BLOCK_BYTES as usize));
+        let lost_blocks = numbers.map(|number| (number as u32, checksums[number])).collect();
+        PartialCopy { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
     }
 }
 
@@ -80,80 +109,117 @@ impl ReplicaHandle {
         let pinned = self.pin(chunk, version).ok_or(Refusal::Unavailable)?;
         let chain = self.chain();
         pinned.read(range.clone()).or_else(|_| {
-            let RepairedChunk { payload, lost_blocks } =
-                self.repair(chunk, version, &pinned).ok_or(Refusal::Unavailable)?;
-            if lost_blocks.iter().any(|block| range.contains(&(block * BLOCK_BYTES))) {
-                // An heir or an unreconciled replica may have the block, and will be asked once it has joined.
-                let is_everywhere = chain.heirs.is_empty() && chain.unreconciled.is_empty();
-                return Err(if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable });
+            let repaired = self.repair(chunk, &pinned);
+            if repaired.copy.lost_blocks.iter().any(|(block, _)| range.contains(&(block * BLOCK_BYTES))) {
+                return Err(repaired.refusal(&chain));
             }
-            Ok(Payload::checksummed(
-                range.start,
-                payload.bytes().slice(range.start as usize..range.end as usize),
-            ))
+            let bytes = repaired.copy.payload.bytes().slice(range.start as usize..range.end as usize);
+            Ok(Payload::checksummed(range.start, bytes))
         })
     }
 
-    /// Fetches the bad blocks from other members, and rewrites the local copy if all were found. Returns `None` if a
-    /// block is still missing and some member could not be asked, because it is busy, down or has another version.
-    pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Option<RepairedChunk> {
-        let (chain, target) = (self.chain(), &self.target);
-        let (mut reassembly, mut all_answered) = (Reassembly::from_own_copy(pinned), true);
-        for &member in chain.members.iter().filter(|member| member.target != target.id) {
-            all_answered &= self.fetch_missing(&chain, member, chunk, version, &mut reassembly).is_ok();
+    /// Gives a write the old contents of the blocks that it changes in part, from this drive or else from another.
+    pub fn gather_edges(&self, chunk: ChunkId, reservation: &mut Reservation) -> Result<(), Refusal> {
+        let Target { meter, drive, .. } = &*self.target;
+        let read_edges = |reservation: &mut Reservation| {
+            self.target.check(meter.time_busy(drive, || reservation.read_edges())).ok_or(Refusal::Unavailable)
+        };
+        let Some(base) = read_edges(reservation)? else { return Ok(()) };
+        let repaired = self.repair(chunk, &base);
+        reservation.supply_edges(&base, &repaired.copy.payload);
+        match read_edges(reservation)? {
+            None => Ok(()),
+            Some(later) if later.state() != base.state() => Err(Refusal::Unavailable),
+            Some(_) => Err(repaired.refusal(&self.chain())),
         }
-        let repaired = reassembly.finish();
-        if !repaired.lost_blocks.is_empty() {
-            tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
-            if all_answered {
-                target.meter.unrepairable.fetch_add(1, Relaxed);
-                target.lost_chunks.record(chain.id, chunk);
-            }
-            return all_answered.then_some(repaired);
-        }
-        match target.drive.repair(pinned, &repaired.payload) {
-            Ok(()) => {
-                target.meter.count(|counters| counters.repaired_chunks += 1);
-                tracing::warn!(target = %target.id, %chunk, "found and repaired a corrupt or unreadable copy");
-            }
-            Err(Error::NoSpace) => {}
-            failed => _ = target.check(failed),
-        }
-        Some(repaired)
     }
 
+    /// Fetches the bad blocks from other drives, and rewrites the local copy with those that it finds.
+    pub fn repair(&self, chunk: ChunkId, pinned: &Pinned) -> RepairedChunk {
+        let (chain, target) = (self.chain(), &self.target);
+        let (mut reassembly, mut all_answered) = (Reassembly::from_own_copy(pinned), true);
+        let bad_blocks = reassembly.missing.len();
+        let holders = chain.members.iter().copied().chain(target.lost_chunks.other_copies(chain.id));
+        for holder in holders.filter(|holder| holder.target != target.id) {
+            let version = self.fetch_missing(&chain, holder, chunk, &mut reassembly);
+            all_answered &=
+                version.is_ok_and(|it| it == pinned.state().version) || !chain.has_member(holder.target);
+        }
+        let copy = reassembly.finish();
+        let repaired = RepairedChunk { is_final: all_answered || copy.lost_blocks.is_empty(), copy };
+        if !repaired.is_whole() {
+            tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
+            target.meter.unrepairable.fetch_add(all_answered.into(), Relaxed);
+            target.lost_chunks.record(chain.id, chunk, all_answered);
+        }
+        if repaired.is_whole() || repaired.copy.lost_blocks.len() < bad_blocks {
+            match target.drive.repair_with_losses(pinned, &repaired.copy) {
+                Ok(()) => {
+                    target.meter.count(|counters| counters.repaired_chunks += 1);
+                    tracing::warn!(target = %target.id, %chunk, "found and repaired a corrupt or unreadable copy");
+                }
+                Err(Error::NoSpace) => {}
+                failed => _ = target.check(failed),
+            }
+        }
+        repaired
+    }
+
+    /// Returns the version that the holder sent.
     fn fetch_missing(
         &self,
         chain: &Chain,
-        member: Member,
+        holder: Member,
         chunk: ChunkId,
-        version: Version,
-        reassembly: &mut Reassembly,
-    ) -> io::Result<()> {
-        let Some(gap) = reassembly.gap() else { return Ok(()) };
+        reassembly: &mut Reassembly<'_>,
+    ) -> io::Result<Version> {
+        let version = reassembly.own.state().version;
+        let Some(gap) = reassembly.gap() else { return Ok(version) };
         let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
-        let mut lane = lanes.get(member.address, Instant::now() + FETCH_TIMEOUT)?;
-        let route = Route { chain: chain.id, version: chain.version, target: member.target };
-        lane.send(&Request::Read(Read {
-            route,
-            chunk,
-            offset,
-            length,
-            cached_version: None,
-            verify: false,
-            is_hot: false,
-        }))?;
+        let mut lane = lanes.get(holder.address, Instant::now() + FETCH_TIMEOUT)?;
+        let route = Route { chain: chain.id, version: chain.version, target: holder.target };
+        let read = Read { route, chunk, offset, length, cached_version: None, verify: false, is_hot: false };
+        lane.send(&if lane.peer().protocol_version >= READ_STORED_PROTOCOL_VERSION {
+            Request::ReadStored(Read { cached_version: Some(version), ..read })
+        } else {
+            Request::Read(read)
+        })?;
         let data = match lane.receive()? {
-            Response::Data(data) if (data.version, data.offset, data.length) == (version, offset, length) => {
+            Response::Data(data)
+                if data.offset == offset && data.length <= length.next_multiple_of(BLOCK_BYTES) =>
+            {
                 data
             }
-            _ => return Err(io::Error::other("the member does not serve that version of the chunk now")),
+            _ => return Err(io::Error::other("the drive does not serve the chunk now")),
         };
-        let mut buffer = Buffer::new(gap.len());
+        let mut buffer = Buffer::new(data.length as usize);
         lane.receive_bytes(&mut buffer)?;
         lanes.put(lane);
-        reassembly.fill(gap.start, &buffer, &data.checksums);
-        Ok(())
+        reassembly.fill(&data, &buffer);
+        Ok(data.version)
+    }
+}
+
+impl Target {
+    /// The answer to [`Request::ReadStored`].
+    pub fn read_stored(&self, read: &Read) -> Result<(Data, Vec<u8>), Refusal> {
+        let (chain, chunk) = (read.route.chain, read.chunk);
+        let pin = |version: Option<Version>| self.check(self.drive.pin(chain, chunk, version?))?;
+        let committed = || pin(self.check(self.drive.state(chain, chunk))?.map(|state| state.version));
+        let pinned = pin(read.cached_version).or_else(committed).ok_or(Refusal::Absent)?;
+        let (offset, length) = read.span(pinned.length());
+        let checksums = pinned.checksums().into_iter().skip((offset / BLOCK_BYTES) as usize);
+        let data = Data {
+            version: pinned.state().version,
+            chunk_length: pinned.length(),
+            offset,
+            length,
+            checksums: checksums.take(length.div_ceil(BLOCK_BYTES) as usize).collect(),
+            queue_depth: 0,
+            was_cached: false,
+            wants_ack: false,
+        };
+        Ok((data, pinned.read_intact(offset..offset + length).0))
     }
 }

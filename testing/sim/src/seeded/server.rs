@@ -105,6 +105,7 @@ impl Bay {
             is_file_system_full: drive.is_full,
             refused_chains: Vec::new(),
             has_lost_blocks: false,
+            lost_chains: Vec::new(),
             warning: None,
             inventory: with_inventory.then(|| drive.inventory()),
             hot_files: None,

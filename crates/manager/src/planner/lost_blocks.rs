@@ -1,0 +1,37 @@
+//! A block that is corrupt at every member may be intact on a former member. So while a member reports such a block, no
+//! copy of its chain is discarded, and each grant tells the member where the copies are. The member repairs itself.
+//!
+//! The manager stores none of this. A joiner saves its lost blocks on its drive before it installs the copy that lacks
+//! them, so it reports them before it becomes a member, and after any restart.
+
+use std::collections::BTreeSet;
+
+use catena_types::heartbeat::Heartbeat;
+use catena_types::{ChainId, Member};
+
+use super::Planner;
+use super::record::ChainRecord;
+
+impl Planner {
+    pub(super) fn has_lost_blocks(&self, chain: &ChainRecord) -> bool {
+        chain.members.iter().map(|membership| &self.fleet.targets[&membership.target].report).any(|report| {
+            // The previous release does not say in which chains.
+            report.lost_chains.contains(&chain.id) || report.has_lost_blocks && report.lost_chains.is_empty()
+        })
+    }
+
+    pub(super) fn other_copies(&self, heartbeat: &Heartbeat) -> Vec<(ChainId, Member)> {
+        let lost = BTreeSet::from_iter(heartbeat.targets.iter().flat_map(|report| &report.lost_chains));
+        let chains = lost.into_iter().filter_map(|&chain| self.table.get(chain)).map(|entry| &entry.record);
+        chains.flat_map(|chain| self.other_holders(chain).map(|holder| (chain.id, holder))).collect()
+    }
+
+    fn other_holders(&self, chain: &ChainRecord) -> impl Iterator<Item = Member> {
+        let holders = self.fleet.targets.iter().filter(move |(id, target)| {
+            target.report.chain_inventory(chain.id).is_some()
+                && self.fleet.is_up(target)
+                && chain.members.iter().all(|membership| membership.target != **id)
+        });
+        holders.map(|(&id, _)| self.fleet.membership(id).member())
+    }
+}

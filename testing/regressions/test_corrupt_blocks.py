@@ -1,0 +1,168 @@
+"""Corrupt and unreadable blocks, together with writes, resyncs and rebuilds."""
+
+import os
+import signal
+import threading
+
+import pytest
+from harness import (
+    CHUNK,
+    KIB,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+
+BLOCK = 32 * KIB
+
+
+def store(lab, servers=3):
+    """Starts a cluster without caches that holds one chunk, and returns its bytes and its servers."""
+    lab.up(servers=servers, cache_mib=0)
+    data = bytearray(os.urandom(CHUNK))
+    write_file(lab.path(0, "file"), data)
+    return data, lab.members("file")
+
+
+def corrupt(lab, server, data, block):
+    lab.flip_bit(server, data[block * BLOCK + 20000 :][:64])
+
+
+def expect_contents(lab, data):
+    def read():
+        return attempt(read_file, lab.path(1, "file"))
+
+    expect(eventually(lambda: read() == data, 60), f"the file reads as {summary(read())}")
+
+
+def expect_only_copy_is_whole(lab, data, server):
+    """Destroys the other members' drives, once the chain has been checked."""
+    expect(lab.becomes_healthy(), "the chain stays short of copies")
+    expect_contents(lab, data)
+    lab.admin("fsck", "--data")
+    others = [member for member in lab.members("file") if member != server]
+    lab.each("wipe", *others)
+    lab.each("start", *others)
+    expect_contents(lab, data)
+
+
+def interrupt_overwrite(lab, data, offset, members):
+    """Kills the members when only the head has staged an overwrite. Returns the call, which will retry."""
+    head, *others = members
+    data[offset : offset + 100] = new = os.urandom(100)
+    log = lab.drive(head) / "log-mirror"
+    lab.signal(signal.SIGSTOP, *others)
+    before = log.read_bytes()
+    call = in_thread(write_file, lab.path(0, "file"), new, offset)
+    # A head that cannot read the rest of the block stages nothing.
+    eventually(lambda: lab.find_on_drive(head, new) >= 0 and log.read_bytes() != before, 1.5)
+    lab.kill(*members)
+    return call
+
+
+def test_a_write_into_a_block_that_no_replica_can_read_fails_and_destroys_nothing(lab):
+    data, members = store(lab)
+    for server in members:
+        corrupt(lab, server, data, 5)
+    outcome = attempt(write_file, lab.path(0, "file"), b"new", 5 * BLOCK)
+    expect(isinstance(outcome, OSError), f"the write gave {summary(outcome)}")
+    # The fault was not in the stored bytes after all, and ends on one drive.
+    flipped = bytearray(data[5 * BLOCK + 20000 :][:64])
+    flipped[0] ^= 1
+    lab.flip_bit(members[2], flipped)
+    expect_contents(lab, data)
+
+
+@pytest.mark.parametrize("intact", [0, 2])
+def test_a_write_into_a_block_that_one_replica_can_read_is_readable_on_the_others(lab, intact):
+    data, members = store(lab)
+    victims = [server for server in members if server != members[intact]]
+    for server in victims:
+        corrupt(lab, server, data, 5)
+    data[5 * BLOCK : 5 * BLOCK + 3] = b"new"
+    write_file(lab.path(0, "file"), b"new", 5 * BLOCK)
+    lab.each("wipe", members[intact])
+    expect_contents(lab, data)
+
+
+@pytest.mark.parametrize("block", [5, 77], ids=["overwritten", "untouched"])
+@pytest.mark.parametrize("is_tail_late", [True, False], ids=["tail_is_late", "together"])
+def test_a_corrupt_copy_with_the_newest_version_neither_spreads_nor_blocks_the_chain(
+    lab, block, is_tail_late
+):
+    data, members = store(lab)
+    head, middle, tail = members
+    corrupt(lab, head, data, block)
+    call = interrupt_overwrite(lab, data, 5 * BLOCK, members)
+    lab.each("start", head, middle)
+    if is_tail_late:
+        eventually(lambda: len(lab.members("file")) == 2, 10)
+    lab.each("start", tail)
+    expect(call.outcome(90) is None, "the interrupted write did not succeed")
+    expect_only_copy_is_whole(lab, data, middle)
+
+
+def test_a_joiner_keeps_its_own_copy_of_a_block_that_every_member_has_lost(lab):
+    data, (head, middle, tail) = store(lab)
+    lab.kill(tail)
+    # A truncation makes the next resync copy the whole chunk.
+    del data[-BLOCK:]
+    os.truncate(lab.path(0, "file"), len(data))
+    data[:3] = b"new"
+    write_file(lab.path(0, "file"), b"new", 0)
+    for server in (head, middle):
+        corrupt(lab, server, data, 77)
+    lab.each("start", tail)
+    expect_only_copy_is_whole(lab, data, tail)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_former_members_keep_their_copies_until_a_lost_block_has_been_repaired_from_them(lab, is_restarted):
+    data, (survivor, *away) = store(lab, servers=5)
+    lab.kill(*away)
+    corrupt(lab, survivor, data, 77)
+    wait_until(lambda: len(set(lab.members("file")) - set(away)) == 3, "the chain is rebuilt", 120)
+    data[:3] = b"new"
+    write_file(lab.path(0, "file"), b"new", 0)
+    for server in lab.members("file") if is_restarted else []:
+        lab.kill(server)
+        lab.each("start", server)
+        assert lab.becomes_healthy()
+    lab.each("start", *away)
+
+    def has_unused_copies():
+        servers = lab.status()["servers"]
+        holders = {server["name"] for server in servers if server["targets"][0]["stored_bytes"] > 0}
+        return not holders.issubset(lab.members("file"))
+
+    # Nobody reads the file until the copies are gone. Rebalancing may make their holders members again.
+    eventually(has_unused_copies, 5)
+    wait_until(lambda: not has_unused_copies(), "their copies are discarded", 90)
+    expect_contents(lab, data)
+
+
+def test_a_corrupt_block_at_the_tail_does_not_block_a_rejoin_during_overwrites(lab):
+    data, (_, middle, tail) = store(lab)
+    done, stop = [], threading.Event()
+
+    def overwrite(mount):
+        while not stop.is_set():
+            write_file(lab.path(mount, "file"), data[:100], 0)
+            done.append(mount)
+
+    writers = [in_thread(overwrite, number % 2) for number in range(4)]
+    lab.kill(tail)
+    wait_until(lambda: tail not in lab.members("file"), "the tail has left")
+    missed = len(done) + 100
+    wait_until(lambda: len(done) > missed, "it has missed too many writes to copy only those")
+    corrupt(lab, middle, data, 77)
+    lab.each("start", tail)
+    expect(lab.becomes_healthy(), "the chain stays short of copies")
+    stop.set()
+    expect(all(writer.outcome(30) is None for writer in writers), "a write hangs or fails")
+    expect_contents(lab, data)
