@@ -277,6 +277,24 @@ fn the_scrubber_repairs_a_log_and_an_index_whose_damage_the_caches_hide() {
     assert_eq!(scrub_records(&drive), (0, 1));
 }
 
+// Known issue: scrubber-takes-a-zeroed-index-sector-for-unwritten
+#[test]
+#[should_panic(expected = "the scrubber accepts the zeroed sector")]
+fn the_scrubber_finds_zeroed_sectors_of_the_index() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    drive.engine.checkpoint_beyond(0).unwrap();
+    assert_eq!(scrub_records(&drive), (0, 0));
+
+    // Every other sector, so that some of them are in pages that are in use.
+    let index = writable(&directory.path().join("index"));
+    for offset in (4096..index.metadata().unwrap().len()).step_by(2 * SECTOR_BYTES) {
+        index.write_all_at(&[0; SECTOR_BYTES], offset).unwrap();
+    }
+    assert_ne!(scrub_records(&drive), (0, 0), "the scrubber accepts the zeroed sectors");
+}
+
 #[test]
 fn the_scrubber_finds_nothing_in_records_that_are_being_written() {
     let directory = tempfile::tempdir().unwrap();

@@ -1,0 +1,12 @@
+# A user's deep tree makes `status` stall meta and take memory without bound
+
+**Status:** open. **Kind:** security. **Area:** security.
+
+**How it showed.** A user made a tree 4,000 deep with one busy file, and 1,000 snapshots of it. Each `catena status` then cost meta 1 GiB, and held
+the whole volume for 5 s.
+
+**Cause.** To name a hot file, meta builds its path in every snapshot, under the volume's lock, and then keeps only the first.
+
+**Fix.** Not yet attempted. Build paths lazily, and shorten those that are very long.
+
+**Test.** `test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots` in `testing/regressions/test_hostile_users.py`.

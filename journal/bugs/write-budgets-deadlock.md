@@ -1,0 +1,13 @@
+# The write budgets deadlock after a head restarts
+
+**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+
+**How it showed.** A head restarted while the other two servers lost each other's packets for under a second. The writes in progress hung for ever,
+and the status said "healthy".
+
+**Cause.** A write may wait only for the memory budget of a later hop. But a server that becomes the head keeps the memory that it took as a middle,
+and forwards as the first hop. Two servers that do so wait for each other.
+
+**Fix.** Not yet attempted. Remember the hop at which a write's memory was taken, and forward it as a later one.
+
+**Test.** `test_writes_end_after_their_head_restarts_during_a_short_partition` in `testing/regressions/test_server_stalls.py`.

@@ -1,0 +1,101 @@
+"""Chains that come back from an outage of all their servers."""
+
+import os
+import signal
+import time
+
+import pytest
+from harness import (
+    CHUNK,
+    MIB,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    summary,
+    write_file,
+)
+
+
+def stage_only_at_the_head(lab, name, data):
+    """Starts an overwrite, and leaves the other members frozen. Returns the call and the chain's servers."""
+    head, *others = servers = lab.members(name)
+    lab.signal(signal.SIGSTOP, *others)
+    write = in_thread(write_file, lab.path(0, name), data, 0)
+    eventually(lambda: lab.find_on_drive(head, data[:64]) >= 0, 5)
+    write.has_ended(0.2)  # The head logs the write after it has stored the bytes.
+    return write, servers
+
+
+@known_issue("chain-with-two-full-drives-never-resumes", sometimes=True)
+def test_a_chain_with_two_full_drives_serves_reads_after_a_power_cut(lab):
+    lab.up(cache_mib=0)
+    old = os.urandom(CHUNK)
+    write_file(lab.path(0, "file"), old)
+    for server in lab.members("file")[1:]:
+        lab.do("drive-fault", server, "full")
+    _, servers = stage_only_at_the_head(lab, "file", os.urandom(100))
+    lab.power_cut(*servers)
+    lab.each("start", *servers)
+    found = attempt(read_file, lab.path(1, "file"), MIB, seconds=45)
+    expect(found == old[MIB:], f"with all servers back, a read gives {summary(found)}")
+
+
+@known_issue("restored-drive-brings-back-a-failed-write", sometimes=True)
+def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab):
+    lab.up(cache_mib=0)
+    old, new = os.urandom(CHUNK), os.urandom(MIB)
+    write_file(lab.path(0, "file"), old)
+    for server in lab.members("file")[1:]:
+        lab.do("drive-fault", server, "full")
+    # Meta would fence the writer, and that later write would show the restored drive to be an old copy.
+    for server in lab.servers():
+        lab.do("cut", "meta-0", "--from", server)
+    write, (head, *others) = stage_only_at_the_head(lab, "file", new)
+    # They share a machine. A manager that remembered the drive's later state would see an old copy.
+    lab.copy_disks(head, "manager-0")
+    lab.signal(signal.SIGCONT, *others)
+    has_failed = isinstance(write.outcome(20), OSError)
+    for server in others:
+        lab.do("drive-fault", server)
+    lab.power_cut(head, *others)
+    lab.kill("manager-0")
+    lab.roll_back(head, "manager-0")
+    lab.each("start", "manager-0", head)
+    time.sleep(3)  # The restored drive is the first to return.
+    lab.each("start", *others)
+    if not lab.becomes_healthy(30):
+        return  # The manager has refused its restored store, which is no wrong answer.
+    lab.do("heal", "meta-0")
+    found = in_thread(read_file, lab.path(1, "file")).result()
+    expect(found == old or not has_failed, "the write that failed is in the file after all")
+
+
+@known_issue("hung-drive-blocks-recovery-from-a-power-cut", sometimes=True)
+@pytest.mark.parametrize(
+    "hung", ["storage-2", "storage-0"], ids=["lacks the last writes", "has the last writes"]
+)
+def test_one_command_brings_the_chains_back_if_a_drive_hangs_after_a_power_cut(lab, hung):
+    lab.up("--flag=manager=--rebuild-after-seconds=600", cache_mib=0)
+    chunks = range(0, 32 * CHUNK, CHUNK)  # One on each chain.
+    corpus = os.open(lab.path(0, "corpus"), os.O_WRONLY | os.O_CREAT)
+    for offset in chunks:
+        os.pwrite(corpus, b"old", offset)
+    os.close(corpus)
+    checkpoint = os.urandom(16 * CHUNK)
+    lab.do("pause", "storage-2")
+    in_thread(write_file, lab.path(0, "checkpoint"), checkpoint).has_ended(0.5)
+    lab.power_cut(*lab.servers())
+    lab.kill("mount-0")
+    lab.do("slow", hung, "--drive", 0, "--mibps", 0)
+    lab.each("start", *lab.servers())
+
+    read = in_thread(lambda: {read_file(lab.path(1, "corpus"), offset, 3) for offset in chunks})
+    for command in (["trust", "--drives-are-current"], ["forget", hung]):
+        if not read.has_ended(15):
+            lab.admin(*command, check=False)
+    expect(
+        read.outcome(20) == {b"old"}, f"after trust and forget, reading an old file gives {read.outcome(0)!r}"
+    )

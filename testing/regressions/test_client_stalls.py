@@ -1,0 +1,202 @@
+"""Calls that wait for a fault which should not concern them, or for longer than the fault should cost."""
+
+import fcntl
+import multiprocessing
+import os
+import signal
+import threading
+import time
+
+import pytest
+from harness import (
+    CHUNK,
+    MIB,
+    Killed,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    read_file,
+    wait_until,
+    write_file,
+)
+
+
+def leave_unsynced_writes(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"synced")
+    os.fsync(descriptor)
+    os.write(descriptor, b", and more")
+
+
+def starts_with_the_synced_bytes(found):
+    return isinstance(found, bytes) and found.startswith(b"synced")
+
+
+@known_issue("dead-writers-file-waits-for-every-chain")
+def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy(lab):
+    lab.up()
+    write_file(lab.path(0, "closed"), b"synced")
+    leave_unsynced_writes(lab.path(0, "file"))
+    lab.kill("mount-0", "storage-1", "storage-2")
+    read = in_thread(read_file, lab.path(1, "file"))
+    assert in_thread(read_file, lab.path(1, "closed")).result() == b"synced"
+    found = read.outcome(35)
+    expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
+
+
+@known_issue("failover-restarts-the-wait-for-a-dead-host")
+def test_the_wait_for_a_dead_host_ends_although_meta_keeps_restarting(lab):
+    lab.up()
+    leave_unsynced_writes(lab.path(0, "file"))
+    lab.kill("mount-0")
+    read = in_thread(read_file, lab.path(1, "file"))
+    for _ in range(7):
+        if not read.has_ended(5):
+            lab.kill("meta-0")
+            lab.do("start", "meta-0")
+    found = read.outcome(0)
+    expect(starts_with_the_synced_bytes(found), f"after 35 s the read gives {found!r}")
+
+
+@known_issue("stat-hangs-behind-a-hosts-waiting-calls")
+def test_stat_answers_while_600_of_the_hosts_calls_wait_for_another_file(lab):
+    lab.up()
+    write_file(lab.path(1, "stalled"), b"old")
+    reader = os.open(lab.path(0, "stalled"), os.O_RDONLY)
+    leave_unsynced_writes(lab.path(1, "other"))
+    os.fsync(os.open(lab.path(1, "other"), os.O_WRONLY))
+    # Chains of one copy take no writes, so host 1 cannot flush this one, and the file's readers must wait.
+    lab.each("pause", "storage-1", "storage-2")
+    os.pwrite(os.open(lab.path(1, "stalled"), os.O_RDWR), b"new", 0)
+    for _ in range(600):
+        threading.Thread(target=os.pread, args=(reader, 3, 0), daemon=True).start()
+    for _ in range(30):
+        outcome = attempt(os.stat, lab.path(0, "other"), seconds=25)
+        expect(isinstance(outcome, os.stat_result), f"stat gives {outcome!r}")
+        time.sleep(0.5)
+
+
+@known_issue("long-lock-queue-stops-moving", sometimes=True)
+def test_a_queue_of_2000_waiters_for_a_lock_moves(lab):
+    lab.up(mounts=1)
+    holder, *waiters = (os.open(lab.path(0, "lock"), os.O_RDWR | os.O_CREAT) for _ in range(2001))
+    served = []
+
+    def take_a_turn(descriptor):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        served.append(descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    for waiter in waiters[:-1]:
+        threading.Thread(target=take_a_turn, args=(waiter,), daemon=True).start()
+    in_thread(take_a_turn, waiters[-1]).settle(2)
+    in_thread(fcntl.flock, holder, fcntl.LOCK_UN)
+    expect(eventually(lambda: len(served) >= 500, 30), f"{len(served)} waiters had their turn in 30 s")
+
+
+def start_after_a_fault(prepare, call):
+    """Runs `call(prepare())` in a process, and returns once it has begun the call."""
+    is_prepared = multiprocessing.Event()
+
+    def work():
+        prepared = prepare()
+        is_prepared.set()
+        return call(prepared)
+
+    process = in_process(work)
+    wait_until(lambda: is_prepared.is_set() or process.has_ended(), "the call begins")
+    assert not process.has_ended(2), process.result()
+    return process
+
+
+def expect_that_sigkill_ends(process):
+    process.settle().kill()
+    outcome = process.outcome(20)
+    expect(outcome == Killed(signal.SIGKILL), f"20 s after SIGKILL the process gives {outcome!r}")
+
+
+@known_issue("waiting-callers-cannot-be-killed")
+def test_fsync_can_be_killed_while_meta_is_down(lab):
+    lab.up(mounts=1)
+
+    def write_and_lose_meta():
+        descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"data")
+        lab.kill("meta-0")
+        os.write(descriptor, b"more")
+        return descriptor
+
+    expect_that_sigkill_ends(start_after_a_fault(write_and_lose_meta, os.fsync))
+
+
+@known_issue("waiting-callers-cannot-be-killed")
+def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):
+    lab.up(mounts=0)
+
+    def write_and_lose_meta():
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        file = lab.package().Client().open("/file", "wb")
+        file.write(b"data")
+        lab.kill("meta-0")
+        file.write(b"more")
+        return file
+
+    def sync(file):
+        with pytest.raises(KeyboardInterrupt):
+            file.fsync()
+        os.kill(os.getpid(), signal.SIGKILL)  # Closing the file would wait for meta again.
+
+    process = start_after_a_fault(write_and_lose_meta, sync)
+    process.kill(signal.SIGINT)
+    outcome = process.outcome(20)
+    expect(outcome == Killed(signal.SIGKILL), f"20 s after Ctrl-C the process gives {outcome!r}")
+
+
+@known_issue("waiting-callers-cannot-be-killed")
+@pytest.mark.parametrize("case", ["hidden caller", "dead serving process"])
+def test_a_read_can_be_killed_during_an_outage(lab, case):
+    lab.up(hidden_callers=case == "hidden caller")
+    write_file(lab.path(1, "file"), bytes(MIB))
+
+    def open_and_lose_the_cluster():
+        descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
+        lab.do("cut", "mount-0")
+        return descriptor
+
+    reader = start_after_a_fault(open_and_lose_the_cluster, lambda descriptor: os.read(descriptor, MIB))
+    if case == "dead serving process":
+        lab.do("crash", "mount-0")
+    expect_that_sigkill_ends(reader)
+
+
+@known_issue("some-partial-faults-stall-without-limit")
+def test_a_host_works_around_its_own_slow_link_to_one_server(lab):
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), bytes(CHUNK))
+    lab.do("cut", "mount-0", "--from", lab.members("file")[0], "--mbit", 1)
+    outcome = attempt(write_file, lab.path(0, "file"), os.urandom(CHUNK), 0, seconds=25)
+    expect(outcome is None, f"an overwrite of one chunk gives {outcome!r}")
+
+
+@known_issue("some-partial-faults-stall-without-limit")
+def test_overwrites_go_on_while_three_of_eight_drives_hang(lab):
+    lab.up(servers=8, mounts=1)
+    hung, files = lab.servers()[:3], {}
+    for number in range(300):
+        write_file(lab.path(0, f"file-{number}"), b"old")
+        if len(affected := set(hung) & set(lab.members(f"file-{number}"))) == 1:
+            files[affected.pop()] = lab.path(0, f"file-{number}")
+        if len(files) == len(hung):
+            break
+    assert len(files) == len(hung)
+    for server in hung:
+        lab.do("slow", server, "--drive", 0, "--mibps", 0)
+    time.sleep(1)  # A server reads its drives' speeds several times a second.
+    writes = [in_thread(write_file, path, b"new", 0) for path in files.values()]
+    eventually(lambda: all(write.has_ended() for write in writes))
+    outcomes = [write.outcome(0) for write in writes]
+    expect(outcomes == [None] * 3, f"overwrites in chains with two healthy drives give {outcomes}")

@@ -1,0 +1,151 @@
+"""What an ordinary user, or root in a container, can do to others."""
+
+import contextlib
+import ctypes
+import os
+import re
+import selectors
+import socket
+import struct
+import time
+from pathlib import Path
+
+from harness import MIB, checked, expect, in_process, in_thread, known_issue, libc, wait_until, write_file
+
+USER = 5001
+CLONE_NEWPID = 0x20000000
+
+
+def take_snapshots(lab, directory, count, user=None):
+    """How many it could take."""
+    for number in range(count):
+        if lab.catena("snapshot", "create", directory, number, user=user, check=False).status != 0:
+            return number
+    return count
+
+
+@known_issue("one-user-takes-all-snapshots")
+def test_root_can_take_a_snapshot_after_a_user_has_taken_all_she_can(lab):
+    lab.up(mounts=1)
+    homes = [lab.path(0, f"home-{number}") for number in range(8)]
+    for home in homes:
+        home.mkdir()
+        os.chown(home, USER, USER)
+    takers = [in_thread(take_snapshots, lab, home, 600, USER) for home in homes]
+    taken = sum(taker.result(200) for taker in takers)
+    assert taken > 0
+    lab.path(0, "corpus").mkdir()
+    create = lab.catena("snapshot", "create", lab.path(0, "corpus"), "first", check=False)
+    expect(create.status == 0, f"after a user's {taken} snapshots: {create.stderr}")
+
+
+def peak_memory_mib(pid):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
+
+
+@known_issue("deep-tree-makes-status-exhaust-meta")
+def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(lab):
+    lab.up(mounts=1)
+    (home := lab.path(0, "home")).mkdir()
+    os.chdir(home)
+    for _ in range(1500):
+        os.mkdir("d" * 255)
+        os.chdir("d" * 255)
+    write_file("file", b"")
+    assert take_snapshots(lab, home, 600) == 600
+
+    def keep_the_file_hot():
+        while True:
+            write_file("file", bytes(MIB), 0)
+            time.sleep(0.05)
+
+    before = peak_memory_mib(lab.pid("meta-0"))
+    in_thread(keep_the_file_hot)
+    for _ in range(10):
+        time.sleep(1)
+        lab.admin("status", check=False)
+        growth = peak_memory_mib(lab.pid("meta-0")) - before
+        expect(growth < 100, f"meta's memory has grown by {growth} MiB")
+
+
+@known_issue("old-mode-is-used-after-chmod", sometimes=True)
+def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
+    lab.up()
+    here, there = lab.paths("directory")
+    there.mkdir()
+    write_file(there / "secret", b"secret")
+    directory, core = os.open(here, os.O_RDONLY), max(os.sched_getaffinity(0))
+
+    def apply_old_answers_late():
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while True:
+            os.fstat(directory)
+            time.sleep(0.001)
+
+    def user_can_open():
+        os.seteuid(USER)
+        try:
+            os.close(os.open("secret", os.O_RDONLY, dir_fd=directory))
+        except PermissionError:
+            return False
+        finally:
+            os.seteuid(0)
+        return True
+
+    for _ in range(8):
+        in_process(apply_old_answers_late)
+    end = time.monotonic() + 25
+    while time.monotonic() < end:
+        there.chmod(0o755)
+        os.fstat(directory)
+        time.sleep(0.003)
+        there.chmod(0o700)
+        expect(not user_can_open(), "a user opened a file after chmod 700 of its directory had returned")
+
+
+def in_a_container(function):
+    """Runs it as root, with a PID namespace of its own and no capabilities."""
+
+    def without_capabilities():
+        header = ctypes.create_string_buffer(struct.pack("Ii", 0x20080522, 0))
+        checked(libc.capset(header, bytes(24)))
+        function()
+
+    def enter():
+        checked(libc.unshare(CLONE_NEWPID))
+        in_process(without_capabilities).result(240)
+
+    return in_process(enter)
+
+
+@known_issue("limited-clients-and-containers-are-trusted-too-far")
+def test_root_in_a_container_cannot_answer_for_a_supervisor(lab):
+    lab.up(mounts=1)
+    device, serving = lab.path(0).stat().st_dev, lab.pid("mount-0")
+    is_listening = lab.scratch / "listening"
+
+    def pose():
+        # The command tries the sockets in the order of their names' hashes, so one of these comes first.
+        listeners = selectors.DefaultSelector()
+        for number in range(4096):
+            listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+            listener.bind(
+                f"\0catena-mount/{os.major(device)}:{os.minor(device)}/{os.urandom(8).hex()}{number}"
+            )
+            listener.listen()
+            listeners.register(listener, selectors.EVENT_READ)
+        is_listening.touch()
+        callers = []
+        while True:
+            for ready, _ in listeners.select():
+                callers.append(ready.fileobj.accept()[0])
+                with contextlib.suppress(OSError):
+                    callers[-1].send(b'{"Ok":null}')
+
+    in_a_container(pose)
+    wait_until(is_listening.exists, "the container listens")
+    remount = lab.catena("remount", lab.path(0), check=False)
+    expect(
+        remount.status != 0 or lab.pid("mount-0") != serving, "the remount reports success, and did nothing"
+    )

@@ -1,0 +1,65 @@
+"""What survives the death of one of a mount's two processes."""
+
+import os
+import resource
+import signal
+import time
+
+from harness import MIB, attempt, expect, in_thread, known_issue, libc, wait_until, write_file
+
+PROCESS_MRELEASE = 448
+
+
+@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
+def test_reads_are_served_again_after_a_kill_for_memory(lab):
+    lab.up()
+    write_file(lab.path(1, "file"), os.urandom(32 * MIB))
+
+    def read_for_ever(offset):
+        descriptor, buffer = os.open(lab.path(0, "file"), os.O_RDONLY), bytearray(16 * MIB)
+        while True:
+            os.preadv(descriptor, [buffer], offset)
+
+    readers = [in_thread(read_for_ever, offset) for offset in (0, 16 * MIB)]
+    for kills in range(1, 31):
+        time.sleep(0.4)
+        old = lab.pid("mount-0")
+        # The OOM killer sends SIGKILL, and frees the victim's memory without waiting for it to exit.
+        process = os.pidfd_open(old)
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        libc.syscall(PROCESS_MRELEASE, process, 0)
+        wait_until(lambda old=old: lab.pid("mount-0") != old, "there is a new serving process")
+        errors = [reader.outcome() for reader in readers if reader.has_ended()]
+        expect(not errors, f"after {kills} kills, a read gives {errors}")
+
+
+@known_issue("crash-after-a-full-recovery-table-ends-the-mount")
+def test_the_mount_survives_a_crash_long_after_its_recovery_table_was_full(lab):
+    lab.up(mounts=1)
+    # A limit on the size of files stands for a shortage of memory. Its signal must not kill the mount.
+    lab.kill("mount-0")
+    lab.run("sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", lab.binary, "lab", "start", lab.directory, "mount-0")
+    write_file(lab.path(0, "file"), b"data")
+    descriptor, serving = os.open(lab.path(0, "file"), os.O_RDONLY), lab.pid("mount-0")
+    limits = resource.prlimit(serving, resource.RLIMIT_FSIZE, (MIB, resource.RLIM_INFINITY))
+    # The table grows whenever it first needs a record of some size, and a node's record has its name.
+    for length in range(1, 256):
+        attempt(os.mkdir, lab.path(0, "d" * length))
+    resource.prlimit(serving, resource.RLIMIT_FSIZE, limits)
+    write_file(lab.path(0, "other"), b"data")
+    time.sleep(5)  # The mount has room, and time to make the table whole again.
+    lab.do("crash", "mount-0")
+    found = attempt(os.pread, descriptor, 4, 0, seconds=90)
+    expect(found == b"data", f"after the crash, a read gives {found!r}")
+
+
+@known_issue("gaps-beside-a-local-file-system")
+def test_open_files_survive_the_death_of_the_supervisor(lab):
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), b"data")
+    descriptor, supervisor = os.open(lab.path(0, "file"), os.O_RDONLY), lab.supervisor("mount-0")
+    os.kill(supervisor, signal.SIGKILL)
+    for _ in range(50):
+        found = attempt(os.pread, descriptor, 4, 0)
+        expect(found == b"data", f"a read gives {found!r}")
+        time.sleep(0.1)

@@ -1,0 +1,273 @@
+"""What a call's answer promises about a write: that it is saved, whole, visible, or has not happened."""
+
+import os
+import signal
+import tarfile
+import time
+
+from harness import (
+    CHUNK,
+    HUNG,
+    MIB,
+    PAGE,
+    Mapping,
+    attempt,
+    checked,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+
+PUNCH_HOLE, KEEP_SIZE = 2, 1
+
+
+def take_turns(descriptors):
+    """Makes a file shared, so that its writes are no longer buffered."""
+    for descriptor in descriptors * 5:
+        os.pwrite(descriptor, b"x", 0)
+
+
+@known_issue("syncfs-saves-nothing")
+def test_syncfs_saves_an_open_files_writes_or_fails(lab):
+    lab.up()
+    here, there = lab.paths("checkpoint")
+    descriptor, data = os.open(here, os.O_WRONLY | os.O_CREAT), os.urandom(MIB)
+    os.write(descriptor, data)
+    result = libc.syncfs(descriptor)
+    lab.kill("mount-0")
+    found = in_thread(read_file, there).result()
+    expect(result != 0 or found == data, f"syncfs succeeded, and the file has {summary(found)}")
+
+
+def expect_whole_appends(large_path, small_path, length):
+    """One host appends large records, while another appends single bytes."""
+    large, small = (
+        os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (large_path, small_path)
+    )
+    appends = in_thread(lambda: [os.write(large, bytes([number]) * length) for number in range(1, 11)])
+    while not appends.has_ended():
+        os.write(small, b"\0")
+    assert appends.result() == [length] * 10
+    log = read_file(small_path)
+    split = [number for number in range(1, 11) if log.rindex(number) - log.index(number) >= length]
+    expect(not split, f"another host's records lie inside the appends {split}")
+
+
+def mount_with_short_requests(lab):
+    """A mount with the request size of kernels before Linux 6.13, or `None` if it refuses to start."""
+    (point := lab.scratch / "short").mkdir()
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    mount = lab.spawn(lab.binary, "mount", *cluster, "--max-request-kib=1024", "--cache-mib=64", point)
+    wait_until(lambda: point.is_mount() or mount.has_ended(), "the mount starts or refuses")
+    assert point.is_mount() or "request" in mount.output(), mount.output()
+    return point if point.is_mount() else None
+
+
+@known_issue("long-calls-are-split")
+def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
+    lab.up()
+    expect_whole_appends(*lab.paths("log"), 20 * MIB)
+
+
+@known_issue("long-calls-are-split")
+def test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start(lab):
+    lab.up(mounts=1)
+    if point := mount_with_short_requests(lab):
+        expect_whole_appends(point / "log", lab.path(0, "log"), 3 * MIB)
+
+
+@known_issue("long-calls-are-split")
+def test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start(lab):
+    lab.up(mounts=1)
+    if point := mount_with_short_requests(lab):
+        write_file(point / "chunk", bytes(CHUNK))
+        writer, reader = os.open(point / "chunk", os.O_WRONLY), os.open(lab.path(0, "chunk"), os.O_RDONLY)
+        writes = in_thread(lambda: [os.pwrite(writer, bytes([value]) * CHUNK, 0) for value in range(100)])
+        while not writes.has_ended():
+            values = set(os.pread(reader, CHUNK, 0)[::PAGE])
+            expect(len(values) == 1, f"one read of one chunk mixes the writes {values}")
+        writes.result()
+
+
+@known_issue("written-file-shows-no-blocks")
+def test_tar_on_another_host_archives_what_was_written_into_a_hole(lab):
+    lab.up()
+    for name in ("first", "second", "third"):
+        descriptor, data = os.open(lab.path(0, name), os.O_RDWR | os.O_CREAT), os.urandom(MIB)
+        os.ftruncate(descriptor, len(data))
+        os.pwrite(descriptor, data, 0)
+        tar = lab.run("tar", "--sparse", "-cf", lab.scratch / "tar", "-C", lab.path(1), name, check=False)
+        with tarfile.open(lab.scratch / "tar") as archive:
+            found = archive.extractfile(name).read()
+        expect(tar.status != 0 or found == data, f"tar succeeded, and archived {summary(found)}")
+
+
+@known_issue("seen-size-disappears")
+def test_a_size_that_another_host_has_seen_outlives_the_writer(lab):
+    lab.up()
+    here, there = lab.paths("log")
+    os.write(os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"x" * 1000)
+    assert there.stat().st_size == 1000
+    lab.crash("mount-0")
+    expect(there.stat().st_size == 1000, f"the size has fallen from 1000 to {there.stat().st_size}")
+
+
+@known_issue("seen-size-disappears")
+def test_a_hidden_append_leaves_no_hole_where_another_hosts_record_was_dropped(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("log")
+    write_file(here, b"first")
+    ours = os.open(there, os.O_WRONLY)
+    os.write(os.open(here, os.O_WRONLY | os.O_APPEND), b"second")
+    assert os.fstat(ours).st_size == 11
+    lab.do("crash", "mount-0")
+    attempt(os.pwritev, ours, [b"third"], 0, os.RWF_APPEND)
+    expect(b"\0" not in read_file(there), f"the log is {read_file(there)}")
+
+
+@known_issue("punched-bytes-come-back")
+def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"S" * 100_000)
+    descriptor = os.open(here, os.O_RDWR)
+    os.pwrite(descriptor, b"n" * 2000, 99_000)
+    checked(libc.fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, 0, 50_000))
+    lab.crash("mount-0")
+    found = read_file(there, 0, 50_000)
+    expect(found == bytes(50_000), f"the hole has {summary(found)}")
+
+
+@known_issue("append-lands-after-its-error", sometimes=True)
+def test_an_append_does_not_take_effect_after_its_error(lab):
+    lab.up()
+    logs = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_SYNC) for path in lab.paths("log")]
+    for log in logs * 10:
+        os.write(log, b"old\n")
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    append = in_thread(os.write, logs[0], b"new\n")
+    assert not append.has_ended(2)  # After one idle second, the waiting host gives its shared lease back.
+    lab.crash("mount-0")
+    has_failed = isinstance(append.outcome(3), OSError)
+    after_the_error = attempt(os.fstat, logs[1], seconds=3)
+    lab.signal(signal.SIGCONT, *lab.servers())
+    if has_failed and after_the_error is not HUNG:
+        size = after_the_error.st_size
+        has_grown = eventually(lambda: os.fstat(logs[1]).st_size != size, 20)
+        expect(not has_grown, f"after the error the log had {size} bytes, and then the record appeared")
+
+
+def stop(lab, mount):
+    """Sends SIGTERM to a mount's supervisor, and returns a condition for its exit."""
+    os.kill(lab.supervisor(mount), signal.SIGTERM)
+    return lambda: not lab.is_running(mount)
+
+
+@known_issue("write-takes-effect-after-eintr-at-sigterm", sometimes=True)
+def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), b"x" * PAGE)
+    ours, theirs = descriptors = [os.open(path, os.O_RDWR) for path in lab.paths("file")]
+    take_turns(descriptors)
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    write = in_thread(lambda: checked(libc.pwrite(ours, b"new", 3, 0))).settle(0.1)
+    has_exited = stop(lab, "mount-0")
+    write.has_ended(1)
+    lab.signal(signal.SIGCONT, *lab.servers())
+    wait_until(has_exited, "the mount exits")
+    if isinstance(write.outcome(), InterruptedError):
+        has_happened = eventually(lambda: os.pread(theirs, 3, 0) == b"new", 5)
+        expect(not has_happened, "the write gave EINTR, and its bytes are in the file")
+
+
+@known_issue("mapped-stores-are-lost-at-sigterm")
+def test_sigterm_saves_the_stores_to_a_mapping(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    time.sleep(
+        2
+    )  # The pages of a file that was just written are dropped once more, which would save the store.
+    Mapping(os.open(here, os.O_RDWR), PAGE).store(0, b"new")
+    wait_until(stop(lab, "mount-0"), "the mount exits")
+    expect(read_file(there) == b"new", f"the file has {read_file(there)}")
+
+
+@known_issue("create-is-applied-twice", sometimes=True)
+def test_a_create_whose_reply_was_lost_takes_effect_once(lab):
+    lab.up()
+    here, there = lab.paths("jobs")
+    here.mkdir()
+    directory = os.open(here, os.O_RDONLY)
+    # For the next second host 0 knows that the name is absent, so its first request is the create itself.
+    for _ in range(3):
+        os.fstat(directory)
+        assert not os.access("job", os.F_OK, dir_fd=directory)
+    lab.do("cut", "meta-0", "--from", "mount-0", "--one-way")
+    create = in_thread(lambda: os.open("job", os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=directory))
+    time.sleep(2)
+    was_removed = attempt(os.unlink, there / "job") is None
+    create.has_ended(3)  # Host 0 gives up the connection, and with it the reply.
+    lab.do("heal", "mount-0")
+    assert create.has_ended(60)
+    expect(not (was_removed and os.listdir(there)), "the file is back after another host removed it")
+
+
+@known_issue("shared-overwrites-leave-the-times-unchanged")
+def test_an_overwrite_of_a_shared_file_changes_its_times(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    writer, reader = descriptors = [os.open(path, os.O_RDWR) for path in lab.paths("file")]
+
+    def times():
+        return [
+            getattr(os.fstat(one), name) for one in descriptors for name in ("st_mtime_ns", "st_ctime_ns")
+        ]
+
+    for number in range(40):
+        before = times()
+        time.sleep(0.05)
+        os.pwrite(writer, bytes([number]), 0)
+        assert os.pread(reader, 1, 0) == bytes([number])
+        is_later = [new > old for new, old in zip(times(), before, strict=True)]
+        expect(all(is_later), f"write {number} advanced mtime and ctime on each host: {is_later}")
+
+
+@known_issue("stat-shows-a-size-inside-a-write", sometimes=True)
+def test_stat_shows_no_size_inside_a_write_that_spans_two_chunks(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    *writers, watcher = (os.open(path, os.O_RDWR) for path in lab.paths("file"))
+
+    def extend():
+        for number in range(1, 101):
+            take_turns(writers)
+            os.pwrite(writers[number % 2], bytes(2 * MIB), number * CHUNK - PAGE)
+
+    writes = in_thread(extend)
+    while not writes.has_ended():
+        size = os.fstat(watcher).st_size
+        expect(size % CHUNK != 0, f"stat shows {size // CHUNK} whole chunks, where no write ends")
+    writes.result()
+
+
+@known_issue("schedule-drops-a-cut-off-hosts-writes")
+def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
+    lab.up(mounts=1)
+    (tree := lab.path(0, "tree")).mkdir()
+    descriptor = os.open(tree / "file", os.O_WRONLY | os.O_CREAT)
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 2)
+    wait_until(lambda: (tree / ".snapshots").exists() and 1 < time.time() % 10 < 4, "no snapshot is due")
+    os.write(descriptor, b"data")
+    lab.do("cut", "mount-0")
+    time.sleep(25)  # The host's lease ends, and another snapshot is due after that.
+    lab.do("heal", "mount-0")
+    outcome = attempt(os.fsync, descriptor, seconds=60)
+    expect(outcome is None, f"fsync gives {outcome!r}")
+    assert read_file(tree / "file") == b"data"
