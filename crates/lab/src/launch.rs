@@ -7,7 +7,7 @@ use std::process::Command;
 use catena_wire::Role;
 
 use crate::process::find_program;
-use crate::{Flag, Kind, Lab, Node, Plan, etcd, network};
+use crate::{Kind, Lab, Node, Plan, etcd, network};
 
 /// Long enough for a restart to count as an outage, and short enough to watch a rebuild.
 const REBUILD_AFTER_SECONDS: u32 = 10;
@@ -77,9 +77,14 @@ fn meta(lab: &Lab, plan: &Plan, node: Node) -> Command {
 fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = catena(lab, node, Role::Client);
     command.args([managers(plan), format!("--source-ip={}", plan.address(node).ip())]);
-    let is_given = |flag: &Flag| flag.kind == Kind::Mount && flag.argument.starts_with("--cache-mib");
-    if !plan.flags.iter().any(is_given) {
+    let is_given =
+        |name| plan.flags.iter().any(|flag| flag.kind == Kind::Mount && flag.argument.starts_with(name));
+    if !is_given("--cache-mib") {
         command.arg(format!("--cache-mib={}", mount_cache_mib(plan)));
+    }
+    // A lab must start on any kernel. Whoever imitates an older one should meet what its users do.
+    if !is_given("--max-request-kib") {
+        command.env("CATENA_ALLOW_SPLIT_CALLS", "true");
     }
     // Not a flag, which releases without a supervisor would refuse.
     command.env("CATENA_MOUNT_PID_FILE", lab.directory.pid_file(node));

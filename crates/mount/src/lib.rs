@@ -52,8 +52,12 @@ pub struct Config {
     /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub mapping_copies_mib: u32,
+    /// Mount even if the kernel splits large reads and writes, as it does before Linux 6.13. A reader can then see
+    /// half of a write of over 1 MiB, and such appends can interleave
+    #[arg(long, env = "CATENA_ALLOW_SPLIT_CALLS")]
+    pub allow_split_calls: bool,
     /// Have the kernel split reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
-    /// Longer calls are then not atomic. For testing
+    /// It needs --allow-split-calls. For testing
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
     pub max_request_kib: Option<u32>,
     /// Keep the ID of the serving process in this file. It changes with each restart and `catena remount`
@@ -74,8 +78,17 @@ pub struct Config {
 pub fn run(config: Config, settings: &str, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),
-        Err(_) => supervisor::run(&config.mount_point, config.pid_file, on_ready),
+        Err(_) => {
+            if !config.allow_split_calls {
+                fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
+            }
+            supervisor::run(&config.mount_point, config.pid_file, on_ready)
+        }
     }
+}
+
+fn request_bytes(max_request_kib: Option<u32>) -> usize {
+    max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10)
 }
 
 /// In a serving process that is restarted after a crash: the text to use in place of the configuration file's.

@@ -240,14 +240,30 @@ pub(super) fn raise_page_limit() -> usize {
     }
 }
 
+/// Fails if the kernel would split a call of 16 MiB into several requests, between which other hosts' calls can come.
+pub fn check_calls_stay_whole(max_request_bytes: usize) -> anyhow::Result<()> {
+    let pages = raise_page_limit().min(max_request_bytes / page_size());
+    ensure!(
+        pages >= wanted_pages(),
+        "{}. To accept that instead, pass --allow-split-calls",
+        describe_split_calls(pages)
+    );
+    Ok(())
+}
+
+fn describe_split_calls(pages: usize) -> String {
+    format!(
+        "the kernel would split a read or a write of over {} KiB into several requests, so a reader could see half of a \
+         write, and appends could interleave. To prevent that, run `sysctl fs.fuse.max_pages_limit={}` as root (Linux \
+         6.13 or later), and mount again",
+        pages.saturating_sub(1) * page_size() / 1024,
+        wanted_pages()
+    )
+}
+
 fn warn_of_limits(agreed: u64, pages: usize) {
     if pages < wanted_pages() {
-        tracing::warn!(
-            "reads and writes are atomic only up to {} KiB, not 16 MiB, and large ones are slower; to lift this, \
-             run `sysctl fs.fuse.max_pages_limit={}` as root (Linux 6.13 or later), then mount again",
-            pages.saturating_sub(1) * page_size() / 1024,
-            wanted_pages()
-        );
+        tracing::warn!("{}", describe_split_calls(pages));
     }
     if agreed & DIRECT_IO_ALLOW_MMAP == 0 {
         tracing::warn!("mmap with MAP_SHARED will fail with ENODEV; it needs Linux 6.6 or later");

@@ -11,7 +11,9 @@ mod request;
 pub mod slots;
 
 pub use deadline::with_deadline;
-pub use device::{Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, wanted_pages};
+pub use device::{
+    Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, wanted_pages,
+};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPE, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

@@ -67,7 +67,7 @@ struct Mount {
 
 impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
-        let request_bytes = options.max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
+        let request_bytes = crate::request_bytes(options.max_request_kib);
         let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
         let listener = Listener::bind(mounted.device_number()?).context("cannot open the control socket")?;
         Ok(Self {
