@@ -351,7 +351,10 @@ impl Item {
         let listed = llistxattr(&self.source, &mut names[..])?;
         for name in names[..listed].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
             let length = lgetxattr(&self.source, name, &mut value[..])?;
-            lsetxattr(&self.staged, name, &value[..length], XattrFlags::empty())?;
+            let set =
+                lsetxattr(&self.staged, name, &value[..length], XattrFlags::empty()).map_err(Into::into);
+            // Only root may set the others.
+            if name.starts_with(b"user.") { set? } else { _ = is_permitted(set)? }
         }
         Ok(())
     }

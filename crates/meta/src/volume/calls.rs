@@ -159,6 +159,7 @@ impl Volume {
 
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
         if waiter.is_scheduled {
+            self.check_still_scheduled(&waiter.operation)?;
             return self.execute(waiter);
         }
         let session = self.sessions.get(&waiter.client).ok_or(Error::SessionEnded)?;

@@ -62,6 +62,7 @@ impl Volume {
             return Err(Error::NotFinalised.into());
         }
         self.tree.check_may_snapshot(by, directory)?;
+        self.drop_schedules_of_removed_directories();
         let (key, schedules) = ((directory, new.interval_seconds), &self.tree.snapshots.schedules);
         let old = schedules.get(&key).copied();
         let is_full = self.schedules_of(directory).count() >= MAX_SCHEDULES_PER_DIRECTORY
@@ -107,6 +108,17 @@ impl Volume {
         let waiter =
             Waiter { client: ClientId(0), sequence: u64::MAX, operation, since, arrived, is_scheduled: true };
         self.attempt(waiter, true);
+    }
+
+    /// A call may have waited for a recall, while its schedule was stopped or told to keep more.
+    pub(in crate::volume) fn check_still_scheduled(&self, operation: &Operation) -> Result<(), Error> {
+        let run = self.scheduler.run.ok_or(Error::NoSchedule)?;
+        let keep = self.tree.snapshots.schedules.get(&run.key).ok_or(Error::NoSchedule)?.keep;
+        if self.next_operation(run, keep).as_ref() == Some(operation) {
+            Ok(())
+        } else {
+            Err(Error::NoSnapshot)
+        }
     }
 
     /// Takes the answer to the call that [`Self::tick_schedules`] made.
@@ -158,6 +170,13 @@ impl Volume {
             name: own[0].clone(),
             requester,
         })
+    }
+
+    /// They would otherwise count against the volume's limit until their next run, and no command can name them.
+    fn drop_schedules_of_removed_directories(&mut self) {
+        let is_removed = |(directory, _): &Key| !self.tree.record(*directory).is_ok_and(|it| it.links > 0);
+        let removed = Vec::from_iter(self.tree.snapshots.schedules.keys().copied().filter(is_removed));
+        removed.into_iter().for_each(|key| self.store_schedule(key, None));
     }
 
     fn schedules_of(&self, directory: InodeId) -> impl Iterator<Item = (&Key, &StoredSchedule)> {
