@@ -7,6 +7,8 @@ An entry describes the code of its day, and its summary says if a later entry ha
 different machines, so compare them only within one table. For the system as it is now, read
 [the architecture](../docs/architecture.md).
 
+[Bugs](bugs/README.md) has one entry for each bug, fixed or open.
+
 [The glossary](../docs/glossary.md) defines the project's terms, and [older terms](older-terms.md) translates the words
 that earlier entries use. These recur everywhere:
 

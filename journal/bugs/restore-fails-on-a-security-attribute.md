@@ -1,11 +1,11 @@
 # A user's restore fails if a directory has a `security.` attribute
 
-**Status:** open. **Kind:** broken promise. **Area:** other.
+**Status:** fixed. **Kind:** broken promise. **Area:** other.
 
 **How it showed.** `catena snapshot restore` failed with "Operation not permitted", and restored nothing.
 
-**Cause.** The command treats the refusal to copy that attribute as fatal. Only regular files lose such attributes as documented.
+**Cause.** The command treated the refusal to copy that attribute as fatal. Only regular files lost such attributes as documented.
 
-**Fix.** Not yet attempted. Skip attributes outside `user.` that the caller may not set.
+**Fix.** The command skips an attribute outside `user.` if the caller may not set it.
 
 **Test.** `test_a_user_can_restore_a_directory_that_has_a_security_attribute` in `testing/regressions/test_snapshot_limits.py`.

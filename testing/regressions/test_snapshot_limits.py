@@ -32,7 +32,6 @@ def test_a_quota_allows_changes_to_a_file_whose_snapshot_is_gone(lab, call):
     expect(eventually(lambda: attempt(*change) is None, 15), f"the {call} gives {attempt(*change)!r}")
 
 
-@known_issue("schedule-deletes-a-snapshot-after-it-is-stopped", sometimes=True)
 def test_a_stopped_schedule_deletes_no_snapshot(lab):
     lab.up()
     (tree := lab.path(0, "tree")).mkdir()
@@ -53,7 +52,6 @@ def test_a_stopped_schedule_deletes_no_snapshot(lab):
     expect(not gone, f"{gone} was deleted after --stop had returned")
 
 
-@known_issue("schedules-of-removed-directories-use-up-the-limit")
 def test_the_schedules_of_removed_directories_do_not_count(lab):
     lab.up(mounts=1)
     directories = [lab.path(0, f"tree-{number}") for number in range(128)]
@@ -79,7 +77,6 @@ def test_the_schedules_of_removed_directories_do_not_count(lab):
     expect(eventually(lambda: add_a_schedule().status == 0, 10), add_a_schedule().stderr)
 
 
-@known_issue("restore-fails-on-a-security-attribute")
 def test_a_user_can_restore_a_directory_that_has_a_security_attribute(lab):
     lab.up(mounts=1)
     home = lab.path(0, "home")

@@ -75,14 +75,12 @@ def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
 
 
-@known_issue("long-calls-are-split")
 def test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start(lab):
     lab.up(mounts=1)
     if point := mount_with_short_requests(lab):
         expect_whole_appends(point / "log", lab.path(0, "log"), 3 * MIB)
 
 
-@known_issue("long-calls-are-split")
 def test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start(lab):
     lab.up(mounts=1)
     if point := mount_with_short_requests(lab):
