@@ -1,12 +1,14 @@
-# A read waits behind a dead chain that it does not need
+# A read waited behind a dead chain that it did not need
 
-**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** While large reads waited for a chain, a read of another file was delayed for two seconds by meta. It then waited until the chain
 returned.
 
 **Cause.** A slow read gives up its memory, and queues for the 32 MiB that stalled reads share. Two reads of the dead chain hold that for ever.
 
-**Fix.** Not yet attempted. Let those reads yield too, so that every stalled read is tried in turn.
+**Fix.** A stalled read that finds those 32 MiB in use takes turns of half a second with the other such reads, in 16 MiB more. Reads that hold the 32 MiB are still never interrupted, so one that is merely slow finishes.
+
+**Cost.** Up to 16 MiB more memory while reads are stalled, and the transfers of the turns that are cut short. A read waits half a second for each 16 MiB of stalled reads ahead of it. One that needs more than a turn still waits for the dead chain, if other stalled reads are queued.
 
 **Test.** `test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains` in `testing/regressions/test_mount_hangs.py`.

@@ -176,7 +176,6 @@ def test_a_stalled_msync_leaves_other_files_alone(lab, call):
         expect(outcome is None, f"after the holder's close, another host's flock gives {outcome!r}")
 
 
-@known_issue("read-waits-behind-a-dead-chain", sometimes=True)
 def test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains(lab):
     lab.up()
     size = 16 * MIB

@@ -37,9 +37,17 @@ struct Entry {
     interrupt: Interrupt,
     /// The call must fail. An interrupt without this flag only asks a read to give back its memory and start again.
     cancelled: bool,
-    may_yield: bool,
+    /// The budget that the call would give its memory back to.
+    may_yield: Option<ReadBudget>,
     /// If the call fails, it is not answered, but served again after this attempt at a handover.
     suspended_by: Option<u64>,
+}
+
+/// The [budgets](crate::memory) whose reads can be asked to yield.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadBudget {
+    Main,
+    Retries,
 }
 
 impl Entry {
@@ -72,7 +80,7 @@ impl Calls {
             began,
             interrupt: interrupt.clone(),
             cancelled: false,
-            may_yield: false,
+            may_yield: None,
             suspended_by,
         };
         table.entries.insert(header.unique, entry);
@@ -104,10 +112,14 @@ impl Calls {
         (awaited.count(), oldest.map_or(Duration::ZERO, |began| began.elapsed()))
     }
 
-    /// Asks every call that is inside `Call::yielding` to give up.
-    pub fn ask_to_yield(&self) {
+    /// Asks every call that is inside `Call::yielding` for this budget to give up.
+    pub fn ask_to_yield(&self, budget: ReadBudget) {
         let table = self.table.lock();
-        table.entries.values().filter(|entry| entry.may_yield).for_each(|entry| entry.interrupt.raise());
+        table
+            .entries
+            .values()
+            .filter(|entry| entry.may_yield == Some(budget))
+            .for_each(|entry| entry.interrupt.raise());
     }
 
     /// Interrupts the calls with this opcode for an attempt at a handover, and returns whether there were any. They must
@@ -145,18 +157,22 @@ impl Call<'_> {
         self.calls.table.lock().entries.get(&self.unique)?.suspended_by
     }
 
-    pub fn ask_others_to_yield(&self) {
-        self.calls.ask_to_yield();
+    pub fn ask_others_to_yield(&self, budget: ReadBudget) {
+        self.calls.ask_to_yield(budget);
     }
 
     /// Runs work that can safely be abandoned and repeated. Returns `None` if it failed after being asked
     /// to yield.
-    pub fn yielding<T, E>(&mut self, work: impl FnOnce() -> Result<T, E>) -> Option<Result<T, E>> {
-        self.calls.table.lock().entries.entry(self.unique).and_modify(|entry| entry.may_yield = true);
+    pub fn yielding<T, E>(
+        &mut self,
+        budget: ReadBudget,
+        work: impl FnOnce() -> Result<T, E>,
+    ) -> Option<Result<T, E>> {
+        self.calls.table.lock().entries.entry(self.unique).and_modify(|entry| entry.may_yield = Some(budget));
         let outcome = self.interrupt.guard(work);
         let mut table = self.calls.table.lock();
         let entry = table.entries.get_mut(&self.unique).expect("present until this call is dropped");
-        entry.may_yield = false;
+        entry.may_yield = None;
         if entry.cancelled || !self.interrupt.is_raised() {
             return Some(outcome);
         }
@@ -193,15 +209,18 @@ mod tests {
     fn a_call_that_yields_may_try_again_unless_it_was_cancelled() {
         let calls = Calls::default();
         let mut call = calls.begin(header(opcode::READ)).unwrap();
-        calls.ask_to_yield();
-        assert_eq!(call.yielding(|| Err::<(), _>("a real error")), Some(Err("a real error")));
+        calls.ask_to_yield(ReadBudget::Main);
+        assert_eq!(
+            call.yielding(ReadBudget::Main, || Err::<(), _>("a real error")),
+            Some(Err("a real error"))
+        );
         let give_way = || {
-            calls.ask_to_yield();
+            calls.ask_to_yield(ReadBudget::Main);
             Err::<(), _>("interrupted")
         };
-        assert_eq!(call.yielding(give_way), None);
+        assert_eq!(call.yielding(ReadBudget::Main, give_way), None);
         assert!(!call.interrupt.is_raised());
         calls.table.lock().entries.values_mut().for_each(Entry::cancel);
-        assert_eq!(call.yielding(|| Err::<(), _>("cancelled")), Some(Err("cancelled")));
+        assert_eq!(call.yielding(ReadBudget::Main, || Err::<(), _>("cancelled")), Some(Err("cancelled")));
     }
 }

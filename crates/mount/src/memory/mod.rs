@@ -7,7 +7,8 @@
 //! - A write's bytes arrive with it, and to stop receiving would stop every other call too. So a write
 //!   that is over the budget waits in a temporary file.
 //! - When reads hold all of their budget and none finishes, they give it back and start over in a small
-//!   budget of their own.
+//!   budget of their own, where they may take as long as they need. Reads of a dead chain can hold that for
+//!   good, so the others meanwhile take turns in a third budget, in case their own delay is over.
 
 mod request_buffer;
 
@@ -23,7 +24,7 @@ use rustix::io::{Errno, Result};
 
 pub use self::request_buffer::RequestBuffer;
 use self::request_buffer::RequestBuffers;
-use crate::calls::Call;
+use crate::calls::{Call, ReadBudget};
 use crate::fuse::MAX_DATA_BYTES;
 
 /// Room for 64 KiB of data, and for any request that is not a write.
@@ -40,6 +41,7 @@ pub struct Memory {
     pub buffers: Arc<RequestBuffers>,
     reads: Arc<Budget>,
     stalled_reads: Arc<Budget>,
+    retries: Arc<Budget>,
     writes: Arc<Budget>,
 }
 
@@ -57,6 +59,7 @@ impl Memory {
             buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
             reads: Budget::timed(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
+            retries: Budget::timed(MAX_DATA_BYTES.next_power_of_two()),
             writes: Budget::new(bytes / 2),
         }
     }
@@ -112,7 +115,7 @@ impl Memory {
         }
     }
 
-    /// Runs `fill`, which reads up to `length` bytes, once there is room for them. It may be run twice.
+    /// Runs `fill`, which reads up to `length` bytes, once there is room for them. It may be run many times.
     pub fn read(
         &self,
         length: usize,
@@ -130,14 +133,37 @@ impl Memory {
         let allocated = length.next_power_of_two();
         let credit = self.reads.take_with(allocated, |is_first| {
             if is_first && self.reads.idle_time() > STALLED_AFTER {
-                call.ask_others_to_yield();
+                call.ask_others_to_yield(ReadBudget::Main);
             }
             check_interrupt(call)
         })?;
-        call.yielding(|| fill(Some(credit))).unwrap_or_else(|| {
-            let credit = self.stalled_reads.take_with(allocated, |_| check_interrupt(call))?;
-            call.interrupt.guard(|| fill(Some(credit)))
-        })
+        let mut outcome = call.yielding(ReadBudget::Main, || fill(Some(credit)));
+        loop {
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+            outcome = match self.take_for_stalled_read(allocated, call)? {
+                (credit, Some(budget)) => call.yielding(budget, || fill(Some(credit))),
+                (credit, None) => Some(call.interrupt.guard(|| fill(Some(credit)))),
+            };
+        }
+    }
+
+    /// Returns the credit, and its budget if the read can be asked to yield again.
+    fn take_for_stalled_read(&self, bytes: usize, call: &Call) -> Result<(Credit, Option<ReadBudget>)> {
+        if let Some(credit) = self.stalled_reads.try_take(bytes) {
+            return Ok((credit, None));
+        }
+        let turn = self.retries.take_with(bytes, |is_first| {
+            if is_first && let Some(credit) = self.stalled_reads.try_take(bytes) {
+                return Err(Ok((credit, None)));
+            }
+            if is_first && self.retries.idle_time() > STALLED_AFTER {
+                call.ask_others_to_yield(ReadBudget::Retries);
+            }
+            check_interrupt(call).map_err(Err)
+        });
+        turn.map_or_else(|outcome| outcome, |credit| Ok((credit, Some(ReadBudget::Retries))))
     }
 }
 
