@@ -61,7 +61,6 @@ def test_the_wait_for_a_dead_host_ends_although_meta_keeps_restarting(lab):
     expect(starts_with_the_synced_bytes(found), f"after 35 s the read gives {found!r}")
 
 
-@known_issue("stat-hangs-behind-a-hosts-waiting-calls")
 def test_stat_answers_while_600_of_the_hosts_calls_wait_for_another_file(lab):
     lab.up()
     write_file(lab.path(1, "stalled"), b"old")

@@ -13,9 +13,12 @@ use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
 
-/// The most calls of one session that may wait. The rest of its connection's capacity stays free, or the
+/// How many calls of one session may wait. Some of its connection's capacity must stay free, or the
 /// commit or the unlock that those calls wait for could be stuck behind them.
 pub const MAX_WAITING_CALLS: usize = catena_wire::MAX_CALLS / 2;
+/// Further places for calls that have no other call of their session waiting on the same inode, so that one stalled
+/// file cannot take all places. There are as many again for calls that wait only for an owner to report a size.
+const SPARE_PLACES: usize = catena_wire::MAX_CALLS / 8;
 /// Calls are refused as busy while this many bytes of changes wait for the store.
 const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
 
@@ -49,10 +52,10 @@ impl Volume {
                 Some(earlier) => self.reply(earlier, Err(Error::Busy)),
                 None => {
                     let (since, arrived) = (self.now.moment, Serial(self.serial));
-                    let may_wait = self.session(client).tickets.len() <= MAX_WAITING_CALLS;
+                    let calls = self.session(client).tickets.len();
                     self.attempt(
                         Waiter { client, sequence, operation, since, arrived, is_scheduled: false },
-                        may_wait,
+                        Some(calls),
                     );
                 }
             },
@@ -74,12 +77,14 @@ impl Volume {
         self.session(client).failed.entry(sequence).or_insert(error);
     }
 
-    pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
-        let may_wait = may_wait && self.waiters.has_room_for(&waiter);
+    /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
+    pub(super) fn attempt(&mut self, waiter: Waiter, calls: Option<usize>) {
         match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
-            Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
+            Err(AttemptError::Wait(inode)) if !self.may_wait(&waiter, inode, calls) => {
+                self.answer(&waiter, Err(Error::Busy))
+            }
             Err(AttemptError::Wait(inode)) => {
                 self.waiters.park(inode, waiter);
                 // An expired writer keeps its records only until somebody waits for them.
@@ -88,6 +93,27 @@ impl Volume {
                 }
             }
         }
+    }
+
+    /// A call that may not wait is sent again. But only a waiting call hears an owner's report, or keeps its turn.
+    fn may_wait(&self, waiter: &Waiter, inode: InodeId, calls: Option<usize>) -> bool {
+        let is_first = || self.waiters.on(inode).into_iter().flatten().all(|it| it.client != waiter.client);
+        let awaits_size = || {
+            let is_status = matches!(
+                waiter.operation,
+                Operation::Acquire { want: Want::Status, .. }
+                    | Operation::Lookup { want: Want::Status, .. }
+                    | Operation::LookupWithPrefetch { .. }
+            );
+            let hold = self.leases.owner(inode).and_then(|owner| self.leases.get(inode, owner));
+            is_status && hold.is_some_and(|hold| hold.query.is_some())
+        };
+        let has_place = |calls: usize| {
+            calls <= MAX_WAITING_CALLS
+                || calls <= MAX_WAITING_CALLS + SPARE_PLACES && is_first()
+                || calls <= MAX_WAITING_CALLS + 2 * SPARE_PLACES && awaits_size()
+        };
+        self.waiters.has_room_for(waiter) && calls.is_none_or(has_place)
     }
 
     /// Stores a call's outcome beside its effect.

@@ -369,7 +369,7 @@ impl Volume {
                 self.prepare_for_backlog(inode);
                 for waiter in self.waiters.unpark(inode) {
                     self.waiters.uncount(&waiter);
-                    self.attempt(waiter, true);
+                    self.attempt(waiter, None);
                 }
                 if self.backlogs.is_pending(inode) {
                     self.backlogs.schedule(inode);

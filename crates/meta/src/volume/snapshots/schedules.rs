@@ -107,7 +107,7 @@ impl Volume {
         let (since, arrived) = (self.now.moment, Serial(self.serial));
         let waiter =
             Waiter { client: ClientId(0), sequence: u64::MAX, operation, since, arrived, is_scheduled: true };
-        self.attempt(waiter, true);
+        self.attempt(waiter, None);
     }
 
     /// A call may have waited for a recall, while its schedule was stopped or told to keep more.

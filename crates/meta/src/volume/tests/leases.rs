@@ -253,6 +253,25 @@ fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
 }
 
 #[test]
+fn calls_that_wait_for_one_file_or_many_leave_a_place_for_a_stat() {
+    for stalled_files in [1, 1000] {
+        let mut rig = Rig::new();
+        let files =
+            Vec::from_iter((0..=stalled_files).map(|number| rig.make_owned(B, &number.to_string()).inode));
+        let (&other, stalled) = files.split_first().unwrap();
+        rig.peer(B).behaviour = Behaviour::Manual;
+        for &inode in stalled.iter().cycle().take(1000) {
+            rig.send(A, acquire(inode, Want::Read));
+        }
+        let stat = rig.send(A, acquire(other, Want::Status));
+        let is_query = |notice: &Notice| matches!(notice, Notice::QuerySize { .. });
+        let query = rig.notices(B).into_iter().find(is_query).unwrap();
+        rig.answer_notice(B, query);
+        assert_eq!(info(rig.answer(stat).unwrap()).inode, other);
+    }
+}
+
+#[test]
 fn a_directorys_lease_is_withheld_for_as_long_again_as_it_was_busy() {
     let mut rig = Rig::new();
     let is_leased = |rig: &mut Rig| mode(&rig.info(B, acquire(ROOT, Want::Status))) == LeaseMode::Cached;
