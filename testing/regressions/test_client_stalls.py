@@ -78,7 +78,6 @@ def test_stat_answers_while_600_of_the_hosts_calls_wait_for_another_file(lab):
         time.sleep(0.5)
 
 
-@known_issue("long-lock-queue-stops-moving", sometimes=True)
 def test_a_queue_of_2000_waiters_for_a_lock_moves(lab):
     lab.up(mounts=1)
     holder, *waiters = (os.open(lab.path(0, "lock"), os.O_RDWR | os.O_CREAT) for _ in range(2001))

@@ -4,19 +4,26 @@ use std::ops::RangeInclusive;
 
 use catena_wire::meta::{self, LockKind, Operation, Reply};
 
-use crate::handle::locks::{Holder, Lock, LockFamily, Ranges};
+use crate::handle::locks::{Holder, Lock, LockFamily, Ranges, Wanted};
 use crate::inode::Inode;
 use crate::{Client, Error, Handle, Result, interrupt};
+
+/// How many callers keep asking for the same lock at once.
+const MAX_ASKERS: usize = 16;
 
 impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
+        let mut _turn = None;
         loop {
             let closes = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
             match inode.session.call(Operation::Lock { inode: inode.id, lock: lock.into(), wait }) {
-                Err(error) if wait && error.is(meta::Error::WouldBlock) => interrupt::check()?,
+                Err(error) if wait && error.is(meta::Error::WouldBlock) => {
+                    _turn = None;
+                    _turn = Turn::wait(inode, &lock)?;
+                }
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
@@ -54,6 +61,43 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
     state.locks.before_asking(handle, lock);
     state.try_save_all()?;
     Ok(state.locks.closes(lock))
+}
+
+/// The right to ask meta again for a lock that was not free. Thousands of callers may wait for one lock, and if all of
+/// them kept asking, they would leave no time for the one that has got it.
+struct Turn<'a> {
+    inode: &'a Inode,
+    wanted: Wanted,
+}
+
+impl<'a> Turn<'a> {
+    /// Callers that want the same and hold nothing would all get the same answer, so only they take turns.
+    fn wait(inode: &'a Inode, lock: &Lock) -> Result<Option<Self>> {
+        let wanted = (lock.family, lock.kind == LockKind::Write, lock.start, lock.end);
+        loop {
+            interrupt::check()?;
+            inode.session.check_alive()?;
+            let mut state = inode.state.lock();
+            if state.locks.is_holder(lock) {
+                return Ok(None);
+            }
+            let askers = state.locks.askers.entry(wanted).or_default();
+            if *askers < MAX_ASKERS {
+                *askers += 1;
+                return Ok(Some(Self { inode, wanted }));
+            }
+            drop(state);
+            std::thread::sleep(interrupt::POLL_INTERVAL);
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let askers = &mut self.inode.state.lock().locks.askers;
+        askers.entry(self.wanted).and_modify(|count| *count -= 1);
+        askers.retain(|_, count| *count > 0);
+    }
 }
 
 /// The unlocks that a close must send to meta. New lock requests on the file wait until they have been sent.

@@ -50,6 +50,9 @@ impl From<meta::Lock> for Lock {
 
 pub(crate) type Holder = (LockFamily, u64);
 
+/// A lock without its owner: the family, whether it is exclusive, and its first and last bytes.
+pub(crate) type Wanted = (LockFamily, bool, u64, u64);
+
 pub(crate) type Ranges = Vec<RangeInclusive<u64>>;
 
 #[derive(Default)]
@@ -58,6 +61,8 @@ pub(crate) struct HeldLocks {
     holders: HashMap<Holder, Holding>,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
+    /// How many callers are asking meta again for each lock.
+    pub askers: HashMap<Wanted, usize>,
 }
 
 #[derive(Default)]
@@ -92,6 +97,12 @@ fn without(ranges: Ranges, removed: &RangeInclusive<u64>) -> Ranges {
 impl HeldLocks {
     pub fn holds_any(&self) -> bool {
         self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
+    }
+
+    /// Whether the lock's owner holds any lock of that family.
+    pub fn is_holder(&self, lock: &Lock) -> bool {
+        let holding = self.holders.get(&(lock.family, lock.owner));
+        holding.is_some_and(|holding| holding.handles.values().any(|ranges| !ranges.is_empty()))
     }
 
     /// Everything that a successor must know of the locks.
