@@ -33,7 +33,6 @@ def test_reads_are_served_again_after_a_kill_for_memory(lab):
         expect(not errors, f"after {kills} kills, a read gives {errors}")
 
 
-@known_issue("crash-after-a-full-recovery-table-ends-the-mount")
 def test_the_mount_survives_a_crash_long_after_its_recovery_table_was_full(lab):
     lab.up(mounts=1)
     # A limit on the size of files stands for a shortage of memory. Its signal must not kill the mount.

@@ -8,10 +8,12 @@
 //! A process that cannot take over closes the table before it drops any record, so that another binary can still try.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use catena_recovery::{Kind, Record, RecoveryTable};
+use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,7 @@ pub const PAGE_FAULTS: Kind = Kind(32);
 /// Nearly every value fits, and so is encoded without an allocation.
 const SMALL_VALUE_BYTES: usize = 512;
 const VALUES_PER_BATCH: usize = 1024;
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RESTORING_THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -51,11 +54,32 @@ pub struct Records {
 struct Markers {
     _in_use: Option<Record>,
     complete: Option<Record>,
+    /// The values that the table lacks.
+    unsaved: Vec<Weak<Mutex<Delayed>>>,
 }
 
 /// The place of one value in the table. Dropping it removes the value.
 #[derive(Default)]
-pub struct Saved(Option<Record>);
+pub struct Saved(Place);
+
+enum Place {
+    Record(Option<Record>),
+    /// The table has had no room for this value at some time.
+    Delayed(Arc<Mutex<Delayed>>),
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self::Record(None)
+    }
+}
+
+struct Delayed {
+    kind: Kind,
+    record: Option<Record>,
+    /// The latest value, until the table has it.
+    unsaved: Option<Vec<u8>>,
+}
 
 impl Records {
     /// Fails if an earlier process could not save a record, because its successor could give wrong answers.
@@ -68,7 +92,10 @@ impl Records {
         }
         let complete = Some(complete.map_or_else(|| table.insert(COMPLETE, &[]), Ok)?);
         let _in_use = Some(in_use.map_or_else(|| table.insert(IN_USE, &[]), Ok)?);
-        Ok(Self { table: table.clone(), markers: Arc::new(Mutex::new(Markers { _in_use, complete })) })
+        Ok(Self {
+            table: table.clone(),
+            markers: Arc::new(Mutex::new(Markers { _in_use, complete, unsaved: Vec::new() })),
+        })
     }
 
     /// Takes the values of `kind` that earlier processes left, the oldest first.
@@ -113,16 +140,52 @@ impl Records {
         let Versioned::V1(value) = postcard::from_bytes(&bytes)
             .inspect_err(|_| self.table.close())
             .with_context(|| format!("this release cannot read a recovery record of kind {}", kind.0))?;
-        Ok((value, Saved(Some(record))))
+        Ok((value, Saved(Place::Record(Some(record)))))
     }
 
-    /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor.
+    /// Adds or replaces a value. If the table has no room, this process goes on serving, but can have no successor until
+    /// it has been able to save the value.
     pub fn save(&self, saved: &mut Saved, kind: Kind, value: &impl Serialize) {
-        if let Err(error) = self.try_save(saved, kind, value)
-            && self.markers.lock().complete.take().is_some()
-        {
-            tracing::error!("cannot save a recovery record, so a crash will now end this mount: {error}");
+        let Err(error) = self.try_save(saved, kind, value) else { return };
+        let delayed = match std::mem::take(&mut saved.0) {
+            Place::Record(record) => Arc::new(Mutex::new(Delayed { kind, record, unsaved: None })),
+            Place::Delayed(delayed) => delayed,
+        };
+        let bytes = postcard::to_stdvec(&Versioned::V1(value)).expect("every record can be encoded");
+        let mut markers = self.markers.lock();
+        if delayed.lock().unsaved.replace(bytes).is_none() {
+            markers.unsaved.push(Arc::downgrade(&delayed));
         }
+        saved.0 = Place::Delayed(delayed);
+        if markers.complete.take().is_some() {
+            tracing::error!(
+                "cannot save a recovery record; until there is room, a crash will end this mount: {error}"
+            );
+            // Unlike a plain thread, a pool's job still starts if memory is too short for that now.
+            let records = self.clone();
+            ThreadPool::new("records", 1).run(move || records.save_when_there_is_room());
+        }
+    }
+
+    fn save_when_there_is_room(&self) {
+        while !self.try_to_complete() {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        tracing::info!("the recovery table is complete again");
+    }
+
+    fn try_to_complete(&self) -> bool {
+        let mut markers = self.markers.lock();
+        markers.unsaved.retain(|delayed| {
+            let Some(delayed) = delayed.upgrade() else { return false };
+            let Delayed { kind, record, unsaved } = &mut *delayed.lock();
+            unsaved.take_if(|bytes| self.store(record, *kind, bytes).is_ok());
+            unsaved.is_some()
+        });
+        if markers.unsaved.is_empty() {
+            markers.complete = self.table.insert(COMPLETE, &[]).ok();
+        }
+        markers.complete.is_some()
     }
 
     /// Adds a value that only a planned handover needs.
@@ -142,10 +205,21 @@ impl Records {
             Err(_) => &postcard::to_stdvec(&value)?,
         };
         match &mut saved.0 {
-            Some(record) => record.replace(bytes)?,
-            None => saved.0 = Some(self.table.insert(kind, bytes)?),
+            Place::Record(record) => self.store(record, kind, bytes)?,
+            Place::Delayed(delayed) => {
+                let delayed = &mut *delayed.lock();
+                self.store(&mut delayed.record, kind, bytes)?;
+                delayed.unsaved = None;
+            }
         }
         Ok(())
+    }
+
+    fn store(&self, record: &mut Option<Record>, kind: Kind, bytes: &[u8]) -> std::io::Result<()> {
+        match record {
+            Some(record) => record.replace(bytes),
+            None => self.table.insert(kind, bytes).map(|inserted| *record = Some(inserted)),
+        }
     }
 
     /// Fails if a successor would refuse the table.

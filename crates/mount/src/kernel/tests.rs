@@ -180,11 +180,8 @@ fn a_table_that_lacks_a_record_is_refused() {
     let open = || RecoveryTable::open(memory.try_clone().unwrap()).unwrap();
     let table = open();
     let records = Records::open(&table).unwrap();
-    records.save(
-        &mut records::Saved::default(),
-        records::NODE,
-        &vec![0_u8; catena_recovery::MAX_VALUE_BYTES],
-    );
+    let mut saved = records::Saved::default();
+    records.save(&mut saved, records::NODE, &vec![0_u8; catena_recovery::MAX_VALUE_BYTES]);
     assert!(records.check_complete().is_err());
     table.close();
     assert!(Records::open(&open()).is_err() && Records::open(&open()).is_err());
