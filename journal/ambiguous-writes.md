@@ -63,9 +63,8 @@ A C program that does not repeat after `EINTR` gets an error where it used to su
 
 ## What remains
 
-- An ambiguous write into a gap goes to its offset. Refusing it would fail every host that fills its slice of a growing file. If it was an append, it is then in the
-  wrong place. This needs a file that one host appends to with `RWF_APPEND` while another grows it past unwritten bytes. Meta remembers only where the highest gap ends,
-  so written zeros below that point count as a gap too.
+- At first an ambiguous write into a gap, or past the end, went to its offset. That misplaced appends, so it is
+  [now refused once too](bugs/hidden-append-landed-in-the-wrong-place.md).
 - A refusal clears the offset for the retry. So a host that issues a plain write and an `RWF_APPEND` at the same offset at the same moment can have the append land there,
   on bytes that it asked to overwrite. Likewise, its own ambiguous asynchronous writes during a long asynchronous append can clear the later parts of that append.
 - Before Linux 6.13 a request holds 256 pages. We assume that each part of a cut write has at least 512 KiB, which a vector of hundreds of tiny segments can undercut.
@@ -81,5 +80,6 @@ It is real on Linux 6.x, by the source. We have only 7.3 to run, and 50 tries di
 Recent kernels release the old address space after they drop the lock, which fits what we saw on 7.3.
 
 Now the thread that serves a request inspects only a caller that cannot leave the kernel: one in a truncate, or in a write beyond every size that the kernel has had.
+(Since [a user hung the mount that way](bugs/users-memory-hung-the-mount.md), it reads only that caller's `syscall` file itself.)
 Any other caller is inspected on a separate thread, which is abandoned after a second. The write is then ambiguous and is answered, which releases both.
 The wait for a thread's progress in `GETATTR` read `/proc/TID/stat`, which takes the same lock. It now reads `status`, which does not.

@@ -16,7 +16,7 @@ fn cluster() -> Cluster {
 /// Returns the error number, if the write was refused.
 pub fn write_ambiguously(file: &File, offset: u64, bytes: &[u8]) -> Option<i32> {
     let kernel_offset =
-        KernelOffset { offset, expected_size: Some(offset), write_kind: &|| WriteKind::Unknown };
+        KernelOffset { offset, expected_size: Some(offset), write_kind: &|| WriteKind::Repeated };
     errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
 }
 

@@ -93,7 +93,7 @@ fn a_write_that_may_be_an_append_replaces_nothing_that_is_buffered() {
         let kernel_offset = KernelOffset {
             offset: offset as u64,
             expected_size: Some(offset as u64),
-            write_kind: &|| WriteKind::Unknown,
+            write_kind: &|| WriteKind::Repeated,
         };
         errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
     };

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use catena_lab::{Confinement, Kind, Lab};
 use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use crate::stale_size::{AIO_WRITE, flagged_append, open_direct, with_flags};
 use crate::{MIB, lab_with, lacks, open};
@@ -85,10 +86,62 @@ fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
     });
 }
 
-/// These calls do not try again, as many C programs would not.
+/// The kernel sends the same request for each of these appends as for a write into a gap, or past the end.
 #[test]
-fn ordinary_writers_meet_no_refusal() {
+fn a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk() {
+    let changes: [fn(&File); 4] = [
+        |far| far.write_all_at(b"slice", 20).unwrap(),
+        |far| [(20, b"slice"), (4, &[0; 5])].iter().for_each(|(at, it)| far.write_all_at(*it, *at).unwrap()),
+        |far| far.set_len(0).unwrap(),
+        |far| far.set_len(3).unwrap(),
+    ];
+    when_hidden(|_, here, there| {
+        for (change, is_asynchronous) in changes.iter().flat_map(|change| [(change, false), (change, true)]) {
+            fs::write(here, "head").unwrap();
+            let (near, mut record) = (open_direct(here), *b"rec");
+            change(&open(there));
+            let before = fs::read(there).unwrap();
+            let mut append = || match is_asynchronous {
+                true => with_flags(libc::RWF_APPEND, AIO_WRITE, &near, record.as_mut_ptr(), 3, 0),
+                false => flagged_append(&near, &record),
+            };
+            assert_eq!((append(), fs::read(there).unwrap()), (REFUSED, before.clone()));
+            assert_eq!((append(), fs::read(there).unwrap()), (3, [&before[..], b"rec"].concat()));
+        }
+    });
+}
+
+#[test]
+fn a_plain_write_at_the_old_end_of_a_file_that_has_shrunk_is_refused_once_and_stays_in_place() {
+    when_hidden(|_, here, there| {
+        fs::write(here, "head").unwrap();
+        let near = open(here);
+        open(there).set_len(1).unwrap();
+        assert_eq!([(); 2].map(|()| rustix::io::pwrite(&near, b"x", 4)), [Err(Errno::INTR), Ok(1)]);
+        assert_eq!(fs::read(there).unwrap(), b"h\0\0\0x");
+        assert_eq!(near.metadata().unwrap().len(), 5);
+    });
+}
+
+#[test]
+fn a_refused_long_append_leaves_no_part_past_the_end() {
+    when_hidden(|_, here, there| {
+        fs::write(here, "").unwrap();
+        let (near, mut ours) = (open_direct(here), vec![2; 17 * MIB]);
+        fs::write(there, "theirs").unwrap();
+        let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
+        assert_eq!((outcome, fs::metadata(there).unwrap().len()), (REFUSED, 6));
+    });
+}
+
+/// These calls do not try again, as many C programs would not. The exception is the write at the size that its host
+/// last saw, which the kernel sends just as it would an append.
+#[test]
+fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
     let write = |file: &File, value, offset: usize| {
+        if (value, offset) == (1, 0) {
+            assert_eq!(rustix::io::pwrite(file, &[value; 1000], 0), Err(Errno::INTR));
+        }
         assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
     };
     when_hidden(|_, here, there| {

@@ -168,7 +168,7 @@ fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
     let mut write = |bytes, offset, flags| without_trace(&mut ring, ring_write(&near, bytes, offset, flags));
     // Slices of one file.
     far.write_all_at(b"33", 4).unwrap();
-    assert_eq!([write(b"11", 0, 0), write(b"22", 2, 0)], [2, 2]);
+    assert_eq!([write(b"11", 0, 0), write(b"11", 0, 0), write(b"22", 2, 0)], [-libc::EINTR, 2, 2]);
     far.write_all_at(b"00", 6).unwrap();
     // The kernel's size is 6.
     assert_eq!([write(b"44", 0, libc::RWF_APPEND), write(b"44", 0, libc::RWF_APPEND)], [-libc::EINTR, 2]);
@@ -233,6 +233,28 @@ fn one_call_can_ask_not_to_append() {
     open(&there).write_all_at(b"theirs", 5).unwrap();
     assert_eq!(overwrite(b"T", 5), Ok(1));
     assert_eq!(fs::read(&there).unwrap(), b"Ours Theirs");
+}
+
+#[test]
+fn an_asynchronous_call_that_asks_not_to_append_is_not_appended() {
+    if lacks(kernel_is_at_least(6, 9), "Linux 6.9") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    // Past the end, and at the size that the kernel remembers, where a hidden caller's request is that of an append.
+    for offset in [20, 4].into_iter().take(if sees_callers(&lab) { 2 } else { 1 }) {
+        fs::write(&here, "ours").unwrap();
+        let (appender, mut bytes) = (OpenOptions::new().append(true).open(&here).unwrap(), *b"X");
+        open(&there).write_all_at(b"theirs", 4).unwrap();
+        let outcome = with_flags(libc::RWF_NOAPPEND, AIO_WRITE, &appender, bytes.as_mut_ptr(), 1, offset);
+        let found = fs::read(&there).unwrap().iter().position(|&byte| byte == b'X');
+        let expected = if sees_callers(&lab) {
+            (1, Some(offset as usize))
+        } else {
+            (-i64::from(libc::EOPNOTSUPP), None)
+        };
+        assert_eq!((outcome, found), expected);
+    }
 }
 
 #[test]

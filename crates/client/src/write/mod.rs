@@ -93,7 +93,7 @@ pub struct KernelOffset<'caller> {
     /// `None` if the write cannot be an append. Otherwise, the size of the file at which `offset` is right either way.
     pub expected_size: Option<u64>,
     /// Finds out whether the write is an append, which is slow. Not called if the answer is known or makes no
-    /// difference.
+    /// difference, but may be called again after [`WriteKind::Unknown`].
     pub write_kind: &'caller dyn Fn() -> WriteKind,
 }
 
@@ -104,9 +104,12 @@ pub enum WriteKind {
     Offset,
     /// An append, which goes to the file's true end whatever its offset.
     Append,
-    /// Either of the two. The write goes to its offset if it replaces nothing there but the zeros of a gap, and
-    /// otherwise fails with `EAGAIN`.
+    /// Either of the two. The write goes to its offset if the file has the expected size, and otherwise fails with
+    /// `EAGAIN`.
     Unknown,
+    /// An ordinary write that has been refused once, unless a part of a long append has the same offset and bytes. It
+    /// goes to its offset if it replaces nothing there but the zeros of a gap, and otherwise fails with `EAGAIN`.
+    Repeated,
 }
 
 /// Optional ways to make a buffered write return sooner.
@@ -256,6 +259,10 @@ impl Core {
                         WriteKind::Offset => Position::At(kernel_offset.offset),
                         WriteKind::Append => Position::AnyEnd,
                         WriteKind::Unknown => {
+                            self.check_size(state, &mut write, kernel_offset)?;
+                            position
+                        }
+                        WriteKind::Repeated => {
                             Position::IfUnwritten { offset: kernel_offset.offset, checked: None }
                         }
                     };
@@ -278,6 +285,19 @@ impl Core {
                 return Ok(offset);
             }
         }
+    }
+
+    /// Fails with `EAGAIN` unless the file has the expected size. Only an owner may conclude that it has, or another host
+    /// could change it before the write.
+    fn check_size(
+        &self,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        kernel_offset: KernelOffset,
+    ) -> Result<()> {
+        let size = Guard::unlocked(state, || self.status(&write.file.inode))?.size;
+        write.want = Want::Own;
+        if kernel_offset.expected_size == Some(size) { Ok(()) } else { Err(Errno::AGAIN.into()) }
     }
 
     /// Fails with `EAGAIN` if the write would replace data. Data found under any lease is reason to refuse. But only an

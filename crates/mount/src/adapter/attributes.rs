@@ -96,7 +96,7 @@ impl Adapter {
             self.change_if_permitted(node, header, changes)?
         };
         self.nodes.replace_owners(node, &attributes);
-        self.files.note_forced_update(node, &attributes);
+        self.files.note_forced_update(node, header.unique, &attributes);
         Ok(attr_reply(attributes))
     }
 

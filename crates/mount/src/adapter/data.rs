@@ -1,17 +1,19 @@
 //! Open files and their bytes.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 
 use catena_client::{
     Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
 };
 use rustix::io::{Errno, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
 use crate::kernel::baselines;
+use crate::kernel::refusals::WriteId;
 use crate::kernel::write_kind::Received;
 use crate::memory::{Memory, ReadData};
 
@@ -138,7 +140,7 @@ impl Adapter {
             let accepted = || {
                 let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_ambiguous.get();
                 if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES {
-                    self.files.note_write(node, range.clone(), false);
+                    self.files.note_write(node, header.unique, range.clone(), false);
                     is_answered.set(true);
                     reply(written);
                 }
@@ -154,7 +156,7 @@ impl Adapter {
             self.client.fsync(handle).errno()?;
         }
         if !is_of_pages {
-            self.files.note_write(node, range, is_ambiguous.get());
+            self.files.note_write(node, header.unique, range, is_ambiguous.get());
         }
         Ok(Some(written))
     }
@@ -171,31 +173,34 @@ impl Adapter {
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
         let (mut expected_size, caller_waits) = self.files.check_write(node, &range);
+        let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
         if write.has_o_append() {
-            expected_size = Some(offset);
-            // The descriptor appends, but the kernel's size was never this offset, so the call used `RWF_NOAPPEND`. If
-            // the caller's request cannot be found to confirm that, the write fails as on a kernel without the flag.
-            if self.files.rules_out_append_at(node, offset) {
-                (write.write_kind(caller_waits) == WriteKind::Offset)
-                    .then_some(())
-                    .ok_or(Errno::OPNOTSUPP)?;
-                expected_size = None;
+            // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be
+            // found to confirm that, the write fails as on a kernel without the flag.
+            if expected_size.is_none() && found.is_none() {
+                return Err(Errno::OPNOTSUPP);
             }
+            expected_size = Some(offset);
         }
-        let write_kind = &|| {
-            let write_kind = write.write_kind(caller_waits);
-            is_ambiguous.set(write_kind == WriteKind::Unknown);
-            write_kind
-        };
-        let kernel_offset = KernelOffset { offset, expected_size, write_kind };
+        let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
+        let write_kind = LazyCell::new(|| match *found {
+            Some(write_kind) => write_kind,
+            None if write.has_o_append() => WriteKind::Append,
+            None => {
+                is_ambiguous.set(true);
+                self.files.recognise_write(node, *id, expected_size == Some(offset))
+            }
+        });
+        let kernel_offset = KernelOffset { offset, expected_size, write_kind: &|| *write_kind };
         let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
         if is_ambiguous.get() {
             // With the true size in the kernel, the next append comes at another offset than a plain write.
-            self.files.getattr(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
-        }
-        if outcome == Err(Errno::AGAIN) {
-            self.files.note_refused_write(node, &range);
-            return Err(AMBIGUOUS);
+            let fetch = || self.client.getattr(InodeId(header.node)).errno();
+            let true_size = self.files.getattr(node, header.pid, fetch)?.size;
+            if outcome == Err(Errno::AGAIN) {
+                self.files.note_refused_write(node, *id, range.end, true_size);
+                return Err(AMBIGUOUS);
+            }
         }
         outcome
     }

@@ -31,7 +31,7 @@ use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
 };
-use crate::fuse::{Device, ReadAheadSetting, Request};
+use crate::fuse::{Device, Inspections, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
@@ -55,6 +55,7 @@ pub struct Adapter {
     approvals: Approvals,
     retries: Retries,
     permits: Permits,
+    inspections: Inspections,
     lock_waiters: AtomicUsize,
     records: Records,
     leftovers: Arc<Leftovers>,
@@ -101,6 +102,7 @@ impl Adapter {
             approvals: Approvals::restore(&records)?,
             retries: Retries::restore(&records)?,
             permits: Permits::default(),
+            inspections: Inspections::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };

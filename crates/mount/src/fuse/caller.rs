@@ -1,7 +1,8 @@
 //! Inspects the thread behind a request through `/proc`. Threads outside the mount's PID namespace cannot be inspected.
 //!
 //! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, while it waits for its
-//! asynchronous writes. Read those files only of a thread that waits for the request, or `with_deadline`.
+//! asynchronous writes. And any caller can make its `maps`, `mem` and `fdinfo` wait for ever. So these files are read
+//! through [`Inspections`](super::Inspections), but for the `syscall` of a thread that waits for the request.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -18,6 +19,8 @@ use super::caller_memory::{CallerWrite, Source};
 /// running thread's count can lag by a tick of 10 ms.
 const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_micros(20);
+/// A second's worth at least.
+const MAX_POLLS: u32 = 50_000;
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
@@ -92,7 +95,7 @@ pub fn await_progress(thread: u32) {
 }
 
 /// What a thread is waiting in.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SystemCall {
     /// Of the `write` family.
     Write(CallerWrite),
@@ -109,11 +112,11 @@ pub enum SystemCall {
 /// Returns `None` for a thread that this process may not inspect.
 ///
 /// A call can be seen only while its thread sleeps, and one that has just sent a request may still be on its
-/// way to sleep, however long it must wait for a processor. But if it goes on computing, it left the request
-/// to finish by itself.
+/// way to sleep. If it goes on computing, it left the request to finish by itself. One that gets no processor in time
+/// is given up on.
 pub fn system_call(thread: u32) -> Option<SystemCall> {
     let mut first_run_time = None;
-    loop {
+    for _ in 0..MAX_POLLS {
         let line = read(thread, "syscall").inspect_err(|error| warn_if_hidden(thread, error)).ok()?;
         if !line.starts_with("running") {
             return parse_call(&line);
@@ -127,6 +130,7 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
             Some(_) => std::thread::sleep(POLL_INTERVAL),
         }
     }
+    None
 }
 
 fn warn_if_hidden(thread: u32, error: &io::Error) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::Access;
 use super::records::{FILE, Records, Saved};
+use super::refusals::Refusals;
 use super::sizes::Sizes;
 
 /// Bounds the work of saving a change. After a crash, the sizes between merged ranges count as possible.
@@ -27,6 +28,8 @@ pub struct KernelFile {
     /// The kernel's size, unless it ignored an answer.
     pub latest: u64,
     pub sizes: Sizes,
+    #[serde(skip)]
+    pub refusals: Refusals,
     /// Counts the times that `min_size` fell.
     #[serde(skip)]
     pub shrinks: u64,
@@ -34,6 +37,9 @@ pub struct KernelFile {
     pub forced_updates_begun: u64,
     #[serde(skip)]
     pub forced_updates_answered: u64,
+    /// The number of the request that caused the last forced update. The kernel numbers requests in order.
+    #[serde(skip)]
+    pub forcing_request: u64,
     /// The thread that caused the last forced update, until it is known to have applied the reply.
     pub forcing_thread: Option<u32>,
     #[serde(skip)]
@@ -204,7 +210,7 @@ mod tests {
         // Another host has truncated the file to 19 bytes. The kernel ignores the `stat`, as its write overtook that.
         file.sizes.note_write(39..40, 39, None);
         file.record_reported_size(19, fetched_after);
-        assert!(file.sizes.rules_out_append_at(19));
+        assert_eq!(file.sizes.check_write(&(19..20), 1000), None);
         file.note_end_of_pages(19);
         assert!(file.sizes.may_have_been(19) && file.sizes.may_have_been(40));
     }

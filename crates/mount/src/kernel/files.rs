@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use catena_client::{Attributes, InodeId};
+use catena_client::{Attributes, InodeId, WriteKind};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
@@ -25,6 +25,7 @@ use super::access::Access;
 use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::records::Records;
+use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, with_deadline};
@@ -134,10 +135,6 @@ impl Files {
         self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_have_been(size))
     }
 
-    pub fn rules_out_append_at(&self, node: u64, offset: u64) -> bool {
-        self.table.lock().get(&node).is_some_and(|file| file.state().sizes.rules_out_append_at(offset))
-    }
-
     /// What [`super::sizes::Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
     pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
@@ -147,11 +144,25 @@ impl Files {
         })
     }
 
-    /// Call once the kernel has the true size.
-    pub fn note_refused_write(&self, node: u64, write: &Range<u64>) {
+    /// For a write whose caller could not be inspected: see [`super::refusals::Refusals::take`].
+    pub fn recognise_write(&self, node: u64, write: WriteId, is_at_size: bool) -> WriteKind {
+        let mut table = self.table.lock();
+        let recognise = |file: &mut KernelFile| file.refusals.take(write, is_at_size);
+        table.get_mut(&node).map_or(WriteKind::Unknown, |file| file.narrow(recognise))
+    }
+
+    /// Call once the kernel has been offered the true size.
+    pub fn note_refused_write(&self, node: u64, write: WriteId, end: u64, true_size: u64) {
+        /// Odd and arbitrary, so that no plain write of the same bytes is likely to start there.
+        const INVENTED_DISTANCE: u64 = 1021;
+        let is_at_size = self.may_have_had_size(node, write.offset);
         self.change(node, |file| {
-            file.sizes.note_refusal(self.ambiguous_write(write, file.min_size), write.end)
+            file.refusals.add(write);
+            file.sizes.note_refusal(self.ambiguous_write(&(write.offset..end), file.min_size), end)
         });
+        if is_at_size && true_size < write.offset {
+            self.move_size_past(node, write.offset, end.saturating_add(INVENTED_DISTANCE), true_size);
+        }
     }
 
     fn ambiguous_write(&self, write: &Range<u64>, raised_to: u64) -> AmbiguousWrite {
@@ -163,9 +174,17 @@ impl Files {
     /// application's. The kernel's size can only be raised, so if the file is shorter the size is set to `refused + 1`
     /// until the next `stat`.
     pub fn prepare_to_retry_truncate(&self, node: u64, refused: u64, true_size: u64) {
-        let (size, device) = (true_size.max(refused.saturating_add(1)), self.device.clone());
+        self.move_size_past(node, refused, true_size.max(refused.saturating_add(1)), true_size);
+    }
+
+    /// Raises the kernel's size to `size`, so that it is no longer `refused`.
+    fn move_size_past(&self, node: u64, refused: u64, size: u64, true_size: u64) {
+        let device = self.device.clone();
         let has_pages = self.get(node).is_some_and(|file| file.has_pages);
-        self.change(node, |file| file.record_reported_size(size, Instant::now()));
+        self.change(node, |file| {
+            file.record_reported_size(size, Instant::now());
+            file.refusals.invented_size = (size > true_size).then_some(size);
+        });
         // Both can wait for the write-back of a page, which the kernel holds up during a truncate.
         if with_deadline(move || device.raise_size(node, size)).is_some() {
             self.change(node, |file| file.sizes.rule_out(refused));
@@ -176,8 +195,9 @@ impl Files {
         }
     }
 
-    pub fn note_forced_update(&self, node: u64, attributes: &Attributes) {
+    pub fn note_forced_update(&self, node: u64, request: u64, attributes: &Attributes) {
         self.change(node, |file| {
+            file.forcing_request = request;
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
             file.min_size_before_growth = None;
@@ -185,14 +205,26 @@ impl Files {
         });
     }
 
-    /// `write` is where the kernel believes that the bytes went.
-    pub fn note_write(&self, node: u64, write: Range<u64>, is_ambiguous: bool) {
+    /// `write` is where the kernel believes that the bytes of this `request` went.
+    pub fn note_write(&self, node: u64, request: u64, write: Range<u64>, is_ambiguous: bool) {
         self.change(node, |file| {
+            file.written_at = Some(Instant::now());
+            // A forced update waits for every write that can change the kernel's size.
+            if request < file.forcing_request {
+                return;
+            }
             let (min_size, end) = (file.min_size, write.end);
-            (file.min_size, file.latest) = (min_size.max(end), file.latest.max(end));
+            let may_go_on =
+                end - write.start >= self.device.min_part_bytes() && file.sizes.may_have_been(write.start);
+            if !file.sizes.may_be_late(&write, min_size) {
+                file.min_size = min_size.max(end);
+            }
+            file.latest = file.latest.max(end);
             let ambiguous = is_ambiguous.then(|| self.ambiguous_write(&write, file.min_size));
             file.sizes.note_write(write, min_size, ambiguous);
-            file.written_at = Some(Instant::now());
+            if may_go_on {
+                file.sizes.expect_next_part(end);
+            }
         });
     }
 
@@ -202,7 +234,7 @@ impl Files {
             file.min_size_before_growth =
                 file.min_size_before_growth.or((file.min_size < end).then_some(file.min_size));
         });
-        self.note_write(node, end..end, false);
+        self.note_write(node, u64::MAX, end..end, false);
     }
 
     /// The kernel takes a short answer to a read of pages for the end of the file.

@@ -10,6 +10,7 @@ mod file;
 pub(crate) mod files;
 pub(crate) mod nodes;
 pub(crate) mod records;
+pub(crate) mod refusals;
 mod renamers;
 pub(crate) mod retries;
 pub(crate) mod sizes;

@@ -9,6 +9,8 @@
 //! - A `stat` or a lookup takes no lock. It can change the size just after an append has chosen its offset, and the
 //!   append can then take any time to arrive. So the earlier size stays possible, until a request at that exact offset
 //!   has been answered or nothing has the file open for writing.
+//! - An asynchronous write inside the kernel's size holds no lock once it is sent, and never changes that size. If the
+//!   size falls meanwhile, the write is *late*: it looks like one that makes the size grow.
 //! - The kernel splits a long asynchronous append into several requests, which can be served in any order. So a write
 //!   that starts far enough beyond a possible size may be a later part of an append.
 
@@ -35,6 +37,9 @@ pub struct Sizes {
     /// When a write last made the kernel's size larger for certain, and that size.
     #[serde(skip)]
     extended: Option<(Instant, u64)>,
+    /// An unlocked reply has lowered the size, so a write that ends at or below `highest` may be late.
+    #[serde(skip)]
+    has_fallen: bool,
     ambiguous: Option<AmbiguousWrite>,
     /// Sizes that are being sent with `Device::raise_size`, which can take effect even after a later truncate.
     raising: Vec<u64>,
@@ -66,11 +71,6 @@ impl Sizes {
     /// write synchronous.
     pub fn is_extended_by(&self, end: u64) -> bool {
         end > self.highest
-    }
-
-    /// Whether no append, nor any part of one, can start at `offset`.
-    pub fn rules_out_append_at(&self, offset: u64) -> bool {
-        offset < self.lowest && !self.may_have_been(offset)
     }
 
     pub fn begin_raise(&mut self, size: u64) {
@@ -109,10 +109,8 @@ impl Sizes {
         }
         self.keep_possible(self.latest);
         if size < self.latest {
-            // An asynchronous write from before the file shrank holds no lock, so it must not count as replacing the
-            // size.
             self.keep_possible(size);
-            self.ambiguous = None;
+            (self.has_fallen, self.ambiguous) = (true, None);
         }
         (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
     }
@@ -128,11 +126,22 @@ impl Sizes {
     /// For a reply whose size the kernel applies while it holds the inode lock.
     pub fn replace(&mut self, size: u64) {
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
-        (self.extended, self.ambiguous) = (None, None);
+        (self.extended, self.has_fallen, self.ambiguous) = (None, false, None);
+    }
+
+    /// Whether the kernel's size, which is at least `min_size`, may stay below the end of `write`.
+    pub fn may_be_late(&self, write: &Range<u64>, min_size: u64) -> bool {
+        self.has_fallen && !write.is_empty() && min_size < write.end && !self.is_extended_by(write.end)
     }
 
     /// Call before a write is answered. The kernel's size is at least `min_size` without it.
     pub fn note_write(&mut self, write: Range<u64>, min_size: u64, ambiguous: Option<AmbiguousWrite>) {
+        self.ambiguous = ambiguous.or(self.ambiguous);
+        if self.may_be_late(&write, min_size) {
+            self.keep_possible(self.latest.min(write.end));
+            self.latest = self.latest.max(write.end);
+            return;
+        }
         let is_extension = self.is_extended_by(write.end);
         if !write.is_empty() && (is_extension || write.start != self.latest) {
             self.rule_out(write.start);
@@ -150,8 +159,15 @@ impl Sizes {
         }
         if is_extension {
             (self.highest, self.extended) = (write.end, Some((Instant::now(), write.end)));
+            self.has_fallen = false;
         }
-        self.ambiguous = ambiguous.or(self.ambiguous);
+    }
+
+    /// The kernel sends the next part of a long append at `end`, even if a `stat` has raised its size further.
+    pub fn expect_next_part(&mut self, end: u64) {
+        if end < self.latest {
+            self.keep_possible(end);
+        }
     }
 
     /// Call before a write is refused.
@@ -174,7 +190,7 @@ impl Sizes {
         let earlier_sizes = Arc::make_mut(&mut self.earlier_sizes);
         earlier_sizes.drain(..passed);
         earlier_sizes.iter_mut().take(1).for_each(|range| range.start = range.start.max(min_size));
-        self.lowest = min_size;
+        (self.lowest, self.has_fallen) = (min_size, false);
         self.highest = self.earlier_sizes.last().map_or(0, |range| range.end - 1).max(self.latest);
     }
 
@@ -225,6 +241,7 @@ impl Sizes {
             lowest: self.lowest.min(other.lowest),
             highest: self.highest.max(other.highest),
             extended: None,
+            has_fallen: self.has_fallen || other.has_fallen,
             ambiguous: None,
             raising: other.raising.clone(),
         }

@@ -103,23 +103,50 @@ fn a_crash_between_the_lookups_of_a_rename_does_not_hide_another_hosts_move() {
 fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible() {
     let first = Process::first();
     let node = first.look_up("a", &file(10));
-    first.files.resize(node, || first.files.note_write(node, 10..20, false));
+    first.files.resize(node, || first.files.note_write(node, 1, 10..20, false));
     let second = first.files.resize(node, || {
-        first.files.note_write(node, 20..30, false);
+        first.files.note_write(node, 1, 20..30, false);
         first.crash()
     });
     let possible =
         |process: &Process| [5, 10, 20, 30].map(|size| process.files.may_have_had_size(node, size));
     assert_eq!(possible(&second), [false, false, true, true]);
-    assert!(!second.files.rules_out_append_at(node, 20));
+    assert_eq!(second.files.check_write(node, &(20..21)).0, Some(20));
 
     let third = second.files.resize(node, || {
         let changed = Attributes { permissions: 0o600, ..file(5) };
-        second.files.note_forced_update(node, &changed);
+        second.files.note_forced_update(node, 2, &changed);
         second.crash()
     });
     assert_eq!(possible(&third), [true, false, true, true]);
     assert_ne!(third.look_up("a", &Attributes { permissions: 0o600, ..file(5) }), node);
+}
+
+#[test]
+fn an_asynchronous_write_that_a_fall_in_size_overtook_rules_out_no_size() {
+    for is_by_truncate in [true, false] {
+        let process = Process::first();
+        let (files, node) = (&process.files, process.look_up("a", &file(1000)));
+        if is_by_truncate {
+            files.note_forced_update(node, 3, &file(100));
+        } else {
+            process.look_up("a", &file(100));
+        }
+        files.note_write(node, 1, 500..1000, false);
+        files.note_write(node, 2, 100..500, false);
+        assert!(files.may_have_had_size(node, 100));
+        files.note_write(node, 4, 200..300, false);
+        assert!(files.may_have_had_size(node, 300));
+    }
+}
+
+#[test]
+fn the_next_part_of_a_long_append_is_suspected_although_a_stat_has_passed_it() {
+    let process = Process::first();
+    let (files, node, part) = (&process.files, process.look_up("a", &file(0)), 16 << 20);
+    files.getattr(node, 0, || Ok(file(3 * part))).unwrap();
+    files.note_write(node, 1, 0..part, false);
+    assert_eq!(files.check_write(node, &(part..part + 1)).0, Some(part));
 }
 
 #[test]

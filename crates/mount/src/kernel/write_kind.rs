@@ -1,15 +1,15 @@
 //! Finds out from its caller whether a write belongs at its offset or at the end of the file.
 //!
 //! The kernel turns a write with `RWF_APPEND` into one at its [cached size](super::sizes), with no mark on it. Nor does
-//! it mark `RWF_NOAPPEND`. A write that may be an append is refused if it would replace data, unless the caller's own
+//! it mark `RWF_NOAPPEND`. A write that may be an append is refused if the file has another size, unless the caller's own
 //! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 
 use catena_client::WriteKind;
 
+use crate::fuse::Inspections;
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::{CallerMemory, CallerWrite};
-use crate::fuse::with_deadline;
 
 /// A write as the kernel sent it.
 #[derive(Clone, Copy)]
@@ -20,33 +20,53 @@ pub struct Received<'request> {
 }
 
 impl Received<'_> {
-    /// `caller_waits` says that the kernel keeps the calling thread until this write is answered.
+    /// `None` if the caller's request cannot be found. `caller_waits` says that the kernel keeps the calling thread until
+    /// this write is answered.
     ///
     /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
-    /// needs. So the thread that must answer the write never inspects such a caller itself.
-    pub fn write_kind(self, caller_waits: bool) -> WriteKind {
+    /// needs. So the thread that must answer the write does not even ask for such a caller's system call itself.
+    pub fn write_kind(self, inspections: &Inspections, caller_waits: bool) -> Option<WriteKind> {
         let Self { header, request, .. } = self;
-        let found = if caller_waits || caller::is_in_other_namespace(header.pid) {
-            self.inspect_caller()
+        let call = if caller_waits || caller::is_in_other_namespace(header.pid) {
+            caller::system_call(header.pid)?
         } else {
-            let bytes = self.bytes.to_vec();
-            with_deadline(move || Received { header, request, bytes: &bytes }.inspect_caller()).flatten()
+            inspections.run(header.uid, move || caller::system_call(header.pid))?
         };
-        found.unwrap_or(if self.has_o_append() { WriteKind::Append } else { WriteKind::Unknown })
+        if let SystemCall::Write(write) = call {
+            if self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0 {
+                return Some(WriteKind::Append);
+            }
+            // The usual case, which needs no copy of the bytes.
+            let plain = move || {
+                Some(
+                    Received { header, request, bytes: &[] }
+                        .classify_sync_write(&CallerMemory::new(header.pid), write),
+                )
+            };
+            if !self.is_append(&write)
+                && let found @ Some(_) = inspections.run(header.uid, plain)?
+            {
+                return found;
+            }
+        }
+        let bytes = self.bytes.to_vec();
+        inspections.run(header.uid, move || Received { header, request, bytes: &bytes }.find_in_memory(call))
     }
 
     pub fn has_o_append(self) -> bool {
         self.request.flags & libc::O_APPEND != 0
     }
 
-    fn inspect_caller(self) -> Option<WriteKind> {
-        let (thread, call) = (self.header.pid, caller::system_call(self.header.pid)?);
-        let memory = CallerMemory::new(thread);
+    fn is_append(self, write: &CallerWrite) -> bool {
+        write.flags & libc::RWF_APPEND != 0 || (self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0)
+    }
+
+    fn find_in_memory(self, call: SystemCall) -> Option<WriteKind> {
+        let memory = CallerMemory::new(self.header.pid);
         match call {
             SystemCall::Write(write) if let Some(write_kind) = self.classify_sync_write(&memory, write) => {
                 Some(write_kind)
             }
-            _ if self.has_o_append() => None,
             SystemCall::IoSubmit { list_address, count } => {
                 self.classify_queued_write(&memory, &memory.submitted(list_address, count).ok()?)
             }
@@ -57,12 +77,9 @@ impl Received<'_> {
     /// The thread is in a synchronous write. This request may still be an asynchronous one that it made earlier.
     fn classify_sync_write(self, memory: &CallerMemory, write: CallerWrite) -> Option<WriteKind> {
         let thread = self.header.pid;
-        if self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0 {
-            return Some(WriteKind::Append);
-        }
         let position = caller::position_in(thread, write.descriptor?, self.header.node)?;
         let length = memory.length(&write).filter(|_| !caller::is_io_uring_worker(thread))?;
-        if is_append(&write) {
+        if self.is_append(&write) {
             // The kernel sends the parts of a long call one after the other.
             let fits = length > self.bytes.len() as u64 || memory.holds(&write, 0, self.bytes);
             return fits.then_some(WriteKind::Append);
@@ -76,21 +93,17 @@ impl Received<'_> {
     fn classify_queued_write(self, memory: &CallerMemory, queue: &[CallerWrite]) -> Option<WriteKind> {
         let fits = |write: &CallerWrite| {
             let skipped = match write.offset {
-                Some(start) if !is_append(write) => self.request.offset.checked_sub(start),
+                Some(start) if !self.is_append(write) => self.request.offset.checked_sub(start),
                 _ => (memory.length(write) == Some(self.bytes.len() as u64)).then_some(0),
             };
             skipped.is_some_and(|skipped| memory.holds(write, skipped, self.bytes))
                 && memory.is_to(write, self.header.node)
         };
-        let any_fits = |appends| queue.iter().any(|write| is_append(write) == appends && fits(write));
+        let any_fits = |appends| queue.iter().any(|write| self.is_append(write) == appends && fits(write));
         match (any_fits(true), any_fits(false)) {
             (true, false) => Some(WriteKind::Append),
             (false, true) => Some(WriteKind::Offset),
             _ => None,
         }
     }
-}
-
-fn is_append(write: &CallerWrite) -> bool {
-    write.flags & libc::RWF_APPEND != 0
 }

@@ -1,0 +1,89 @@
+"""To tell appends from writes, the mount reads its callers' memory and tracks the kernel's size."""
+
+import ctypes
+import os
+import signal
+import struct
+from ctypes import c_long
+
+import pytest
+from harness import (
+    CHUNK,
+    HUNG,
+    PAGE,
+    AsyncIo,
+    Mapping,
+    attempt,
+    checked,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    summary,
+    write_file,
+)
+
+RWF_NOAPPEND = 0x20
+
+
+def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab):
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(lab.path(2, "pages"), bytes(PAGE))
+    unread = Mapping(os.open(lab.path(2, "pages"), os.O_RDONLY), PAGE, writable=False)
+    descriptor = os.open(here, os.O_RDWR | os.O_CREAT)
+    write_file(there, b"x")
+    lab.signal(signal.SIGSTOP, "mount-2")
+
+    # The kernel has not touched the second control block when it sends the first one's write.
+    context, data = c_long(), ctypes.create_string_buffer(b"ours")
+    checked(libc.syscall(AsyncIo.SETUP, 2, ctypes.byref(context)))
+    block = struct.pack("16xHhIQQq16x", AsyncIo.WRITE, 0, descriptor, ctypes.addressof(data), 4, 0)
+    first = ctypes.create_string_buffer(block)
+    blocks = (c_long * 2)(ctypes.addressof(first), unread.address)
+    in_thread(libc.syscall, AsyncIo.SUBMIT, context, c_long(2), blocks)
+
+    def await_completion():
+        event = ctypes.create_string_buffer(32)
+        return checked(libc.syscall(AsyncIo.GET_EVENTS, context, c_long(1), c_long(1), event, None))
+
+    expect(attempt(await_completion) is not HUNG, "the mount waits for the caller's page")
+
+
+@pytest.mark.parametrize("shrinker", ["this host", "another host"])
+def test_appends_go_to_the_end_after_a_truncate_has_overtaken_an_asynchronous_write(lab, shrinker):
+    lab.up()
+    for number in range(40):
+        here, there = lab.paths(f"file-{number}")
+        direct = os.open(here, os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+        appender, far = os.open(here, os.O_WRONLY | os.O_APPEND), os.open(there, os.O_RDWR)
+        os.ftruncate(direct, CHUNK)
+        write = AsyncIo.write(direct, b"w" * CHUNK, 0)
+        os.ftruncate(direct if shrinker == "this host" else far, 100)
+        if shrinker == "another host":
+            os.fstat(direct)
+        assert write.wait() == CHUNK
+        before = read_file(there)
+        outcomes = [
+            attempt(os.write, appender, b"first"),
+            attempt(os.pwritev, direct, [b"second"], 0, os.RWF_APPEND),
+        ]
+        found = read_file(there)
+        expect(outcomes == [5, 6], f"the appends gave {outcomes}")
+        expect(found == before + b"firstsecond", f"the file holds {summary(found)}")
+        for descriptor in direct, appender, far:
+            os.close(descriptor)
+        os.unlink(here)
+
+
+@known_issue("noappend-write-is-appended", sometimes=True)  # Before Linux 6.9 the kernel refuses the flag.
+def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(here, b"head")
+    appender = os.open(here, os.O_WRONLY | os.O_APPEND)
+    write_file(there, b"theirs", 4)
+    outcome = attempt(os.pwritev, appender, [b"X"], 4, RWF_NOAPPEND)
+    found = read_file(there)
+    expect(found == (b"headXheirs" if outcome == 1 else b"headtheirs"), f"{outcome!r} left {found}")
