@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Want};
+use catena_types::{InodeId, MAX_FILE_BYTES, Moment};
+use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -71,22 +71,43 @@ impl Client {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
-    /// Makes all of this client's writes to the file durable. Fails if any write was dropped while the handle was open,
-    /// or was dropped earlier and no sync has reported that yet.
+    /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a
+    /// write while the handle was open, or if any client has dropped one and no sync has reported that yet.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
+        self.sync_file(handle, true)
+    }
+
+    /// Ends a write that must be durable when it returns. As [`Client::fsync`], but for this client's writes only.
+    pub fn sync_own_writes(&self, handle: Handle) -> Result<()> {
+        self.sync_file(handle, false)
+    }
+
+    fn sync_file(&self, handle: Handle, covers_others: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
-        let mut state = file.lock_in_valid_session()?;
-        self.core.sync(&file.inode, &mut state)?;
-        let outcome = file.check_safe(&state);
+        let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
+        self.core.sync(inode, state)?;
+        // Meta knows of this client's dropped writes too, and they must be reported only once.
+        let dropped = if covers_others || state.errors.has_unreported() {
+            sync_at_meta(&self.core, inode, state)
+        } else {
+            Ok(None)
+        };
+        let outcome = file.check_safe(state);
         // A caller that is being killed will not see the error.
         if interrupt::check().is_ok() {
             state.errors.record_reported();
             state.save();
+            if let Ok(Some(serial)) = dropped {
+                let operation = Operation::ClearDroppedWrites { inode: inode.id, serial };
+                // If this fails, the next sync reports the error again.
+                let _ = Guard::unlocked(state, || inode.session.call(operation));
+            }
         }
-        outcome
+        outcome?;
+        dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites.into()))
     }
 
-    /// For each `close(2)`: as [`Client::fsync`] if the handle may write, except that an error is left for the next
+    /// For each `close(2)`: as [`Client::sync_own_writes`] if the handle may write, except that an error is left for the next
     /// sync to report too. Drops `lock_owner`'s POSIX locks.
     pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         self.flush_as(Closing::Flush, handle, lock_owner)
@@ -117,6 +138,31 @@ impl Client {
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
         outcome
+    }
+}
+
+/// Waits for other clients' writes to the file. Returns the serial of a loss that no sync has reported, if there is one.
+fn sync_at_meta(core: &Core, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<Option<Serial>> {
+    // Meta learns of this client's own loss when the mode has been given up.
+    inode.wait_while(state, State::is_mode_ending)?;
+    let has_no_other_writer = state.knows_contents() && inode.session.is_valid();
+    if has_no_other_writer && !state.has_dropped_writes_at_meta || state.is_immutable || state.is_directory()
+    {
+        return Ok(None);
+    }
+    let lease_generation = state.lease_generation;
+    match Guard::unlocked(state, || inode.session.call(Operation::Sync { inode: inode.id })) {
+        Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
+        Ok(_) => {
+            state.has_dropped_writes_at_meta &= state.lease_generation != lease_generation;
+            Ok(None)
+        }
+        // An earlier release knows of no losses, but has every write published before it lets a client read them.
+        Err(error) if error.is_unsupported() => {
+            let operation = Operation::Locate { inode: inode.id, bytes: 0..MAX_FILE_BYTES };
+            core.ask_for_info(inode, state, operation, None).map(|_| None)
+        }
+        Err(error) => Err(error),
     }
 }
 

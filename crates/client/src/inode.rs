@@ -140,6 +140,8 @@ pub(crate) struct State {
     pub writable_opens: u32,
     pub locks: HeldLocks,
     pub errors: FileErrors,
+    /// When the mode was granted, meta knew of dropped writes that no sync had reported.
+    pub has_dropped_writes_at_meta: bool,
     /// What a successor would know of the unsynced writes, the errors and the locks.
     pub records: InodeRecords,
 }
@@ -218,6 +220,7 @@ impl State {
             writable_opens: 0,
             locks: HeldLocks::default(),
             errors: FileErrors::default(),
+            has_dropped_writes_at_meta: false,
             records: InodeRecords::new(recovery),
         }
     }
@@ -373,6 +376,7 @@ impl State {
         }
         self.mode = mode;
         self.frozen = FrozenChunks::of(info);
+        self.has_dropped_writes_at_meta = info.has_dropped_writes;
         self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
@@ -458,6 +462,7 @@ mod tests {
             is_immutable: false,
             frozen_below: 0,
             origins: Default::default(),
+            has_dropped_writes: false,
         }
     }
 

@@ -101,9 +101,11 @@ fn due_task(state: &State, now: Moment) -> Option<Task> {
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),
-        Some(owner) => {
-            owner.unsynced_since.filter(|&since| now - since > MAX_UNSYNCED_AGE).map(|_| Task::Sync)
-        }
+        Some(owner) => owner
+            .unsynced_since
+            .or(owner.may_buffer_since)
+            .filter(|&since| now - since > MAX_UNSYNCED_AGE)
+            .map(|_| Task::Sync),
         None if state.is_shared() => {
             let is_in_use =
                 state.shared_writers > 0 || (state.mode == LeaseMode::SharedRead && state.readers > 0);

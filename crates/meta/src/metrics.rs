@@ -63,7 +63,13 @@ impl Metrics {
             | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
-            Commit(_) | Propose { .. } | RequestQuota { .. } | Reserve { .. } | FinishWrite { .. } => 2,
+            Commit(_)
+            | Propose { .. }
+            | RequestQuota { .. }
+            | Reserve { .. }
+            | FinishWrite { .. }
+            | Sync { .. }
+            | ResumeWriting { .. } => 2,
             Append { .. }
             | OrderAppend { .. }
             | OrderDirectAppend { .. }

@@ -30,6 +30,8 @@ pub enum Feature {
     StoredGaps,
     /// Snapshots. An earlier release cannot read their records, and would overwrite their chunks.
     Snapshots,
+    /// Meta stores which owners have unsynced writes and which files have lost some, so that a new leader still knows.
+    StoredSyncStates,
 }
 
 impl Feature {
@@ -38,6 +40,7 @@ impl Feature {
         match self {
             Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
+            Self::StoredSyncStates => FormatLevel(4),
         }
     }
 }

@@ -317,6 +317,9 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
         assert_eq!(file.contents(), b"overwritten");
     }
 
+    // An owner asks meta before its first write after a sync.
+    wanted.write(0, &pattern(1, 1));
+    unwanted.write(0, b"o");
     cluster.cut(Cut::off(neighbour)).unwrap();
     wanted.write(0, &pattern(2, CHUNK));
     unwanted.write(0, b"only stalled");

@@ -26,6 +26,7 @@ mod sharing;
 mod slices;
 mod slow;
 mod stores;
+mod syncs;
 mod upgrades;
 mod view_pages;
 mod zero_copy;

@@ -117,7 +117,7 @@ impl Client {
         state.target.as_deref().map(<[u8]>::to_vec).ok_or(Errno::INVAL.into())
     }
 
-    /// Like [`Client::rename`], this first makes the writes that this client has buffered for the file durable.
+    /// Like [`Client::rename`], this first makes every client's writes to the file durable.
     pub fn link(&self, inode: InodeId, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         check_same_volume(inode, parent)?;
         let target = self.core.inode(inode)?;
@@ -162,7 +162,7 @@ impl Client {
         Ok(())
     }
 
-    /// Writes that this client has buffered for the file are made durable first. So a crash never leaves
+    /// Every client's writes to the file are made durable first. So a crash never leaves
     /// a file that was published by rename with less than had been written to it.
     pub fn rename(
         &self,
@@ -358,7 +358,7 @@ impl Core {
     }
 
     /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and
-    /// none may have been dropped.
+    /// none may have been dropped. Meta sees to the other clients' writes.
     fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();

@@ -298,10 +298,16 @@ fn may_interrupt(operation: &Operation) -> bool {
     changes_nothing(operation)
         || matches!(
             operation,
-            Append { .. } | OrderAppend { .. } | OrderDirectAppend { .. } | SetAttributes { .. }
+            Append { .. }
+                | OrderAppend { .. }
+                | OrderDirectAppend { .. }
+                | SetAttributes { .. }
+                | Rename { .. }
+                | Link { .. }
         )
 }
 
+/// Whether the call may be abandoned, because a late copy of it can do no harm.
 fn changes_nothing(operation: &Operation) -> bool {
     use Operation::*;
     matches!(
@@ -319,6 +325,9 @@ fn changes_nothing(operation: &Operation) -> bool {
             | TestLock { .. }
             | AwaitAppends { .. }
             | AwaitFence { .. }
+            | Sync { .. }
+            | ClearDroppedWrites { .. }
+            | ResumeWriting { .. }
     )
 }
 
@@ -351,9 +360,8 @@ async fn attempt(
     };
     match outcome {
         // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
-        Err(error @ (TooLarge { .. } | Unreadable { .. } | Unsupported { .. })) => {
-            return Err(Error::io(error.to_string()));
-        }
+        Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
+        Err(error @ Unsupported { .. }) => return Err(Error::unsupported(error.to_string())),
         // The keep-alive thread gets the same error, and rejoins. We retry even if the server rejects this client: an
         // operator can renew credentials or undo an upgrade, but cannot bring back buffered writes that an error
         // dropped.

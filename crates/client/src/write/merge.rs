@@ -90,6 +90,8 @@ impl Core {
                 inode.wait_while(state, is_busy)?;
             } else if !state.pending_appends.is_empty() {
                 self.await_appends(inode, state)?;
+            } else if !state.may_buffer() {
+                owner::resume_writing(inode, state)?;
             } else if let Some(allocated_bytes) = state.missing_quota(&range) {
                 quota::ask(inode, state, allocated_bytes)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?

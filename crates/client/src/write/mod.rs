@@ -187,7 +187,7 @@ impl Client {
             }
         })?;
         if file.options.sync {
-            self.fsync(handle)?;
+            self.sync_own_writes(handle).map_err(Error::after_partial_change)?;
         }
         self.core.check_running().map(|()| value)
     }
@@ -362,6 +362,10 @@ impl Core {
             quota::ask(inode, state, allocated_bytes)?;
             return Ok(None);
         }
+        if !state.may_buffer() {
+            owner::resume_writing(inode, state)?;
+            return Ok(None);
+        }
         let crosses = state.crossed_chunk(&range).is_some();
         let uncopied = write
             .write_options
@@ -379,7 +383,8 @@ impl Core {
         let size = state.attributes.size;
         if crosses
             && !(self.prepare_to_cross_eof(inode, state, &range, &mut credit)?
-                && state.attributes.size == size)
+                && state.attributes.size == size
+                && state.may_buffer())
         {
             return Ok(None);
         }

@@ -29,6 +29,11 @@ impl State {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
     }
 
+    /// Whether this client owns the file, and meta knows that it may have unsynced writes.
+    pub(super) fn may_buffer(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.may_buffer_since.is_some())
+    }
+
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
     fn record_allocated(&mut self, new_chunks: u64) {
         let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
@@ -191,7 +196,7 @@ impl Core {
     pub fn sync(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         inode.wait_while(state, State::is_mode_ending)?;
         let lease_generation = state.lease_generation;
-        if state.owner.as_ref().is_some_and(|owner| owner.has_changes() || owner.is_committing) {
+        if state.owner.as_ref().is_some_and(|owner| owner.needs_commit() || owner.is_committing) {
             self.with_drained(inode, state, |state| self.publish_keeping_lease(inode, state))?;
             // A thread that began to give up the file meanwhile may have taken the writes into its own commit.
             inode.wait_while(state, |state| {
@@ -207,7 +212,7 @@ impl Core {
     /// Publishes the owner's size and new chunks at meta. The client stays the owner.
     fn publish_keeping_lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
         let attributes = state.attributes;
-        let Some(owner) = state.owner.as_mut().filter(|owner| owner.has_changes() && !owner.has_failed)
+        let Some(owner) = state.owner.as_mut().filter(|owner| owner.needs_commit() && !owner.has_failed)
         else {
             return;
         };
@@ -321,6 +326,24 @@ impl Core {
         let (core, inode) = (self.clone(), inode.clone());
         self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
     }
+}
+
+/// Tells meta that an owner is about to have unsynced writes again. The caller must check its lease again afterwards.
+pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+    let owner = state.owner.as_ref().expect("the caller owns the file");
+    // Meta must get this call after the commit, which would undo it.
+    if owner.is_committing {
+        return interrupt::wait(&inode.changed, state);
+    }
+    let (epoch, seals) = (owner.epoch, owner.seals);
+    let answer =
+        Guard::unlocked(state, || inode.session.call(Operation::ResumeWriting { inode: inode.id, epoch }));
+    match (answer, state.owner_at(epoch).filter(|owner| owner.seals == seals)) {
+        (Err(error), Some(_)) if !error.is_unsupported() => return Err(error),
+        (_, Some(owner)) => owner.may_buffer_since = Some(Moment::now()),
+        (_, None) => {}
+    }
+    Ok(())
 }
 
 fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {

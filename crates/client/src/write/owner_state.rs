@@ -22,6 +22,11 @@ pub(crate) struct Owner {
     pub(super) outbox: Outbox<Dirty, Arc<Outgoing>>,
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
+    /// Since when meta has known that there may be unsynced writes. No write is buffered without this, so that meta can
+    /// tell whether any are dropped if this host is lost.
+    pub may_buffer_since: Option<Moment>,
+    /// Counts the commits and proposals, each of which ends `may_buffer_since`.
+    pub(super) seals: u64,
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
     pub(super) changes: u64,
     pub(super) durable_changes: u64,
@@ -50,6 +55,8 @@ impl Owner {
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
+            may_buffer_since: Some(Moment::now()),
+            seals: 0,
             changes: 0,
             durable_changes: 0,
             is_committing: false,
@@ -65,6 +72,16 @@ impl Owner {
         self.unsynced_since.is_some()
     }
 
+    /// Whether meta has yet to be told that every write is durable.
+    pub fn needs_commit(&self) -> bool {
+        self.has_changes() || self.may_buffer_since.is_some()
+    }
+
+    /// For a commit or a proposal, from which meta concludes that there are no other writes.
+    pub(super) fn stop_buffering(&mut self) {
+        (self.may_buffer_since, self.seals) = (None, self.seals + 1);
+    }
+
     /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
     pub fn has_writes_at_risk(&self) -> bool {
         self.durable_changes < self.changes && !self.has_failed
@@ -76,6 +93,7 @@ impl Owner {
         attributes: &meta::Attributes,
         then: AfterCommit,
     ) -> Commit {
+        self.stop_buffering();
         let epoch = self.epoch;
         let (bound, mut discarded) = self.outbox.seal();
         if self.has_failed {

@@ -29,8 +29,11 @@ impl Core {
             state.save();
             holds
         };
-        let outcome =
-            self.while_draining(inode, state, |state| Guard::unlocked(state, call).is_ok(), holds)?;
+        let record = |state: &mut Guard<'_>| {
+            state.owner.iter_mut().for_each(|owner| owner.stop_buffering());
+            Guard::unlocked(state, call).is_ok()
+        };
+        let outcome = self.while_draining(inode, state, record, holds)?;
         Ok(outcome == Some(true))
     }
 

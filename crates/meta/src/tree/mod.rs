@@ -46,6 +46,9 @@ pub type HeldRanges = BTreeMap<(InodeId, u64), (u64, ClientId)>;
 /// Where each file's last gap ends, for the files that have one.
 pub type GapEnds = BTreeMap<InodeId, u64>;
 
+/// The files whose [`SyncState`] is not the default.
+pub type SyncStates = BTreeMap<InodeId, SyncState>;
+
 /// A file, a directory or another kind of inode. Only files have chunks in their layout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Inode {
@@ -73,6 +76,7 @@ pub struct Tree {
     pub appending: BTreeMap<InodeId, Serial>,
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub gap_ends: GapEnds,
+    pub sync_states: SyncStates,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, SessionState>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -146,6 +150,9 @@ impl Tree {
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,
             Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),
+            Change::SyncState { inode, state } => {
+                set(&mut self.sync_states, inode, (state != SyncState::default()).then_some(state))
+            }
             Change::Snapshot { id, snapshot } => self.set_snapshot(id, snapshot),
             Change::Schedule { directory, interval_seconds, schedule } => {
                 set(&mut self.snapshots.schedules, (directory, interval_seconds), schedule);

@@ -106,6 +106,15 @@ pub enum Taint {
     Suspect,
 }
 
+/// Whether a file's writers may have writes that are not durable, or have lost some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncState {
+    /// The file has an owner, which has published all its writes and will tell meta before it makes another.
+    pub is_owner_synced: bool,
+    /// When writes were last dropped, unless a sync has reported that.
+    pub dropped: Option<Serial>,
+}
+
 /// An advisory lock, and the client that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
@@ -277,4 +286,6 @@ pub enum Change {
     Retained { origin: InodeId, retained: Option<Retained> },
     /// A directory's schedule for this interval.
     Schedule { directory: InodeId, interval_seconds: u32, schedule: Option<StoredSchedule> },
+    /// What a sync must know of a file's writers. Needs `Feature::StoredSyncStates`.
+    SyncState { inode: InodeId, state: SyncState },
 }

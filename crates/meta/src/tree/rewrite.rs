@@ -142,6 +142,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &end) in &tree.gap_ends {
         changes.push(Change::GapsEnd { inode, end });
     }
+    for (&inode, &state) in &tree.sync_states {
+        changes.push(Change::SyncState { inode, state });
+    }
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
     }

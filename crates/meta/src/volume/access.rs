@@ -148,6 +148,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }
         | Operation::ReportSize { .. }
+        | Operation::Sync { .. }
         | Operation::TestLock { .. } => Ok(()),
         // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.
         Operation::Lock { .. } => Err(Error::MayNotLock),

@@ -423,18 +423,28 @@ impl Volume {
     /// Declares an inherited backlog complete, once every live session has joined. An expired writer loses
     /// its records by this, so it is put off until a call needs the file or no session is missing.
     pub(super) fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
-        let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
+        if self.backlogs.get(&inode).is_none_or(|backlog| !backlog.is_incomplete) {
             return Ok(());
-        };
-        if self.sessions.is_any_unreclaimed() {
+        } else if self.sessions.is_any_unreclaimed() {
             return Err(AttemptError::Wait(inode));
         }
+        if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer)) {
+            self.record_dropped_writes(inode);
+        }
+        let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
         backlog.is_incomplete = false;
         backlog.records.make_contiguous().sort_by_key(|record| record.serial);
         let from = self.first_unwritten(inode);
         self.mark_appending(inode, from);
         self.backlogs.schedule(inode);
         Ok(())
+    }
+
+    /// Whether one of the file's writers may have records that an earlier leader acknowledged, and this one lacks.
+    pub(super) fn may_have_unreclaimed_appends(&self, inode: InodeId, writer: ClientId) -> bool {
+        self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
+            && self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| !write_epoch.owned)
+            && self.sessions.get(&writer).is_some_and(|session| session.joining.is_some())
     }
 
     fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
@@ -519,6 +529,9 @@ impl Volume {
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         let Record { client, sequence, serial, .. } = *record;
         self.record_outcome(client, sequence, Outcome::Lost(loss));
+        if record.is_acknowledged {
+            self.record_dropped_writes(inode);
+        }
         if let Some(session) = self.sessions.get_mut(&client) {
             let latest = session.lost_appends.entry(inode).or_insert(LostAppend { sequence, serial, loss });
             *latest = LostAppend {

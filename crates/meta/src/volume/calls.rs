@@ -270,6 +270,17 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
+            Operation::Sync { inode } => {
+                return Ok(self.sync(waiter, *inode)?.map_or(Reply::Done, Reply::DroppedWrites));
+            }
+            Operation::ClearDroppedWrites { inode, serial } => {
+                self.clear_dropped_writes(*inode, *serial);
+                return Ok(Reply::Done);
+            }
+            Operation::ResumeWriting { inode, epoch } => {
+                self.resume_writing(client, *inode, *epoch)?;
+                return Ok(Reply::Done);
+            }
             Operation::AwaitFence { inode } => return self.await_fence(*inode).map(|()| Reply::Done),
 
             Operation::Create { parent, name, inode } => {
@@ -278,12 +289,12 @@ impl Volume {
             Operation::RestoreFile { view, parent, name, inode } => {
                 self.restore_file(client, *view, (*parent, name), inode).map(Outcome::Created)
             }
-            Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
+            Operation::Link { inode, parent, name } => self.link(waiter, *inode, *parent, name).map(done),
             Operation::Remove { parent, name, directory, requester: by, .. } => {
                 self.remove(client, (*parent, name), *directory, by).map(done)
             }
             Operation::Rename { parent, name, new_parent, new_name, mode: how, requester: by } => {
-                self.rename((*parent, name), (*new_parent, new_name), *how, by).map(done)
+                self.rename(waiter, (*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
             Operation::CreateSnapshot { directory, name, requester: by } => {

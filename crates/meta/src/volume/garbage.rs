@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, InodeId, Layout, Moment, Place};
+use catena_wire::meta::Serial;
 
 use super::Volume;
 use crate::tree::{Change, Garbage, Tree};
@@ -224,6 +225,7 @@ impl Volume {
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
         self.truncate_gaps(inode, 0);
+        self.clear_dropped_writes(inode, Serial(u64::MAX));
         if self.tree.snapshots.frozen_below.contains_key(&inode) {
             self.change(Change::FrozenBelow { inode, below: None });
         }

@@ -331,6 +331,7 @@ impl Volume {
                 .filter(|_| !Bug::FrozenChunkPatched.is_on())
                 .map_or(0, |_| self.tree.frozen_below(inode)),
             origins: self.tree.origins(inode),
+            has_dropped_writes: self.sync_state(inode).dropped.is_some(),
         }
     }
 

@@ -47,6 +47,7 @@ impl Journal {
             | Change::WriteEpoch { inode, .. }
             | Change::Appending { inode, .. }
             | Change::Proposal { inode, .. }
+            | Change::SyncState { inode, .. }
             | Change::Snapshot { snapshot: Some(Snapshot { root: inode, .. }), .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());

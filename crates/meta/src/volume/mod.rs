@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
-//! | Writing files | `writing`, `range_leases`, `proposals`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
@@ -50,6 +50,7 @@ mod quota;
 mod range_leases;
 mod sessions;
 mod snapshots;
+mod syncs;
 mod takeovers;
 #[cfg(test)]
 mod tests;
@@ -79,7 +80,7 @@ use self::sessions::Sessions;
 use self::snapshots::{Barriers, Deletion, Scheduler};
 use self::waiters::Waiters;
 use crate::log::Writer;
-use crate::tree::{Change, GapEnds, Record, Tree};
+use crate::tree::{Change, GapEnds, Record, SyncStates, Tree};
 
 /// How often [`Volume::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -196,6 +197,8 @@ pub struct Volume {
     jobs: Jobs,
     /// Empty once the format level lets the tree hold them.
     unstored_gap_ends: GapEnds,
+    /// The same.
+    unstored_sync_states: SyncStates,
     quota_ledger: QuotaLedger,
     cleanup: Cleanup,
     barriers: Barriers,
@@ -229,6 +232,7 @@ impl Volume {
             backlogs: Backlogs::default(),
             jobs: Jobs::default(),
             unstored_gap_ends: GapEnds::new(),
+            unstored_sync_states: SyncStates::new(),
             quota_ledger: QuotaLedger::default(),
             barriers: Barriers::default(),
             view_pages: Default::default(),
@@ -284,6 +288,7 @@ impl Volume {
         if level > self.tree.format_level && level.check_known().is_ok() {
             self.change(Change::FormatLevel(level));
             self.store_gaps();
+            self.store_sync_states();
         }
     }
 

@@ -13,6 +13,7 @@ use super::grants::CallContext;
 use super::journal::Gate;
 use super::leases::Right;
 use super::sessions::MAX_HOLDS;
+use super::waiters::Waiter;
 use super::{Attempt, Volume};
 use crate::tree::{Change, Detail, Link, Listed, Record, Tree};
 
@@ -248,7 +249,7 @@ impl Volume {
         }
     }
 
-    pub(super) fn link(&mut self, inode: InodeId, parent: InodeId, name: &[u8]) -> Attempt {
+    pub(super) fn link(&mut self, waiter: &Waiter, inode: InodeId, parent: InodeId, name: &[u8]) -> Attempt {
         if !self.is_local(inode) || !self.is_local(parent) {
             return Err(Error::CrossVolume.into());
         }
@@ -260,6 +261,7 @@ impl Volume {
             MAX_LINKS => return Err(Error::TooManyLinks.into()),
             _ => self.check_may_add_records()?,
         }
+        self.sync_to_publish(waiter, inode)?;
         self.recall_for(&[parent], &[inode])?;
         self.set_entry((parent, name), Some((inode, kind)));
         let wall = self.now.wall;
@@ -316,7 +318,14 @@ impl Volume {
         holds.into_iter().for_each(|(inode, holder)| self.send_recall(inode, holder, true, false));
     }
 
-    pub(super) fn rename(&mut self, from: Path, to: Path, how: RenameMode, by: &Requester) -> Attempt {
+    pub(super) fn rename(
+        &mut self,
+        waiter: &Waiter,
+        from: Path,
+        to: Path,
+        how: RenameMode,
+        by: &Requester,
+    ) -> Attempt {
         if !self.is_local(from.0) || !self.is_local(to.0) {
             return Err(Error::CrossVolume.into());
         }
@@ -344,6 +353,10 @@ impl Volume {
             }
             (_, None) if to.1.len() > from.1.len() => self.check_may_add_records()?,
             _ => {}
+        }
+        self.sync_to_publish(waiter, moved.0)?;
+        if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
+            self.sync_to_publish(waiter, other)?;
         }
         let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
         self.recall_for(&[from.0, to.0], &inodes)?;

@@ -34,6 +34,7 @@ impl Volume {
             return Err(Error::Invalid);
         }
         self.change(Change::Proposal { inode, proposal: Some(proposal) });
+        self.record_owner_synced(inode, client);
         Ok(())
     }
 
@@ -51,7 +52,9 @@ impl Volume {
     pub(super) fn finish_proposal(&mut self, inode: InodeId, has_landed: bool) {
         let changes = self.tree.acceptance(inode).filter(|_| has_landed);
         changes.into_iter().flatten().for_each(|change| self.change(change));
-        self.drop_proposal(inode);
+        if self.drop_proposal(inode).is_some() && !has_landed {
+            self.record_dropped_writes(inode);
+        }
     }
 
     pub(super) fn drop_proposal(&mut self, inode: InodeId) -> Option<Proposal> {

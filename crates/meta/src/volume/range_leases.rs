@@ -72,9 +72,7 @@ impl Volume {
         let Some(start) = needed.clone().find(|&index| layout.place(index).is_none()) else {
             return Ok(0..0);
         };
-        if self.jobs.is_being_created(inode, start)
-            || self.waiters.is_blocked(inode) && end > self.tree.end_index(inode)
-        {
+        if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {
             return Err(AttemptError::Wait(inode));
         }
         let end = if self.backlogs.is_pending(inode) { end.min(self.tree.end_index(inode)) } else { end };
@@ -157,6 +155,17 @@ impl Volume {
         for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
             if !self.take_range(inode, holder, leased.start.max(indexes.start)..leased.end.min(indexes.end)) {
                 outcome = Err(AttemptError::Wait(inode));
+            }
+        }
+        outcome
+    }
+
+    /// Succeeds once no other client has a range lease on the file, and keeps new leases out until then.
+    pub(super) fn recall_ranges_of_others(&mut self, inode: InodeId, client: ClientId) -> Attempt {
+        let mut outcome = Ok(());
+        for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, 0..u64::MAX)) {
+            if holder != client && !self.take_range(inode, holder, leased) {
+                outcome = Err(self.waiters.block(inode));
             }
         }
         outcome

@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Place, Run};
-use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved};
+use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Serial};
 
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
@@ -143,6 +143,7 @@ impl Volume {
         if !self.tree.writers.contains(&(inode, client)) {
             return;
         }
+        self.record_writer_leaving(inode, client, abandoned);
         let reservations =
             self.tree.reservations_in(inode, 0..u64::MAX).filter(|(_, holder)| *holder == client);
         for start in reservations.map(|(bytes, _)| bytes.start).collect::<Vec<_>>() {
@@ -210,7 +211,7 @@ impl Volume {
         });
         self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
         match then {
-            AfterCommit::Keep => {}
+            AfterCommit::Keep => self.record_owner_synced(inode, client),
             AfterCommit::Release | AfterCommit::Abandon => {
                 self.take_mode(inode, client, then == AfterCommit::Abandon)
             }
@@ -263,6 +264,9 @@ impl Volume {
             return self.repair(inode, Taint::DirtyTail).map(|()| self.record_gap(inode, size));
         } else if size < old_size {
             self.check_quota_to_copy(inode, size)?;
+        }
+        if size == 0 {
+            self.clear_dropped_writes(inode, Serial(u64::MAX));
         }
         self.truncate_gaps(inode, size);
         self.truncate(inode, size);

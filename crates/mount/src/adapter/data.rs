@@ -153,7 +153,7 @@ impl Adapter {
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
-            self.client.fsync(handle).errno()?;
+            self.client.sync_own_writes(handle).errno()?;
         }
         if !is_of_pages {
             self.files.note_write(node, header.unique, range, is_ambiguous.get());

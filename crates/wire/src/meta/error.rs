@@ -185,6 +185,11 @@ pub enum Error {
     /// The inode's owners are not those in [`AttributeChanges::if_owned_by`](super::AttributeChanges::if_owned_by).
     #[error("the file's owner or group has changed")]
     OwnersChanged,
+    /// Some client has dropped writes to the file, and no sync has reported that.
+    #[error(
+        "a host has lost writes to the file that had not been synced; 'sync FILE' accepts the file as it is"
+    )]
+    DroppedWrites,
 }
 
 impl Error {
@@ -222,6 +227,7 @@ impl Error {
             | Self::Revoked
             | Self::Withdrawn
             | Self::Unfinished
+            | Self::DroppedWrites
             | Self::Damaged => libc::EIO,
         }
     }

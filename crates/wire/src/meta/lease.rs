@@ -106,6 +106,10 @@ pub struct InodeInfo {
     /// Says which of the layout's chunks are stored under another inode's number.
     #[serde(default)]
     pub origins: Origins,
+    /// A [`Sync`](super::Operation::Sync) would report dropped writes. Under `Cached` or `Owned`, no other client's
+    /// writes can make this true.
+    #[serde(default)]
+    pub has_dropped_writes: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

@@ -361,7 +361,7 @@ pub enum Operation {
         /// The new inode's kind, owner and permissions.
         inode: NewInode,
     },
-    /// Adds a hard link. Answered with [`Reply::InodeInfo`].
+    /// Adds a hard link, after the wait of [`Self::Sync`]. It may fail with [`Error::DroppedWrites`]. Answered with [`Reply::InodeInfo`].
     Link {
         /// The inode that the operation applies to.
         inode: InodeId,
@@ -384,7 +384,7 @@ pub enum Operation {
         /// The user whose permissions meta checks.
         requester: Requester,
     },
-    /// Moves an entry atomically, within the volume.
+    /// Moves an entry atomically, within the volume. It first syncs what it moves, as [`Self::Link`] does.
     Rename {
         /// The directory that holds the entry.
         parent: InodeId,
@@ -641,6 +641,27 @@ pub enum Operation {
         /// The file that was written.
         inode: InodeId,
     },
+    /// Waits until every write to the file that had returned on another client is durable, or has been dropped.
+    /// Answered with [`Reply::DroppedWrites`] if any client has dropped writes that no sync has reported.
+    Sync {
+        /// The file to sync.
+        inode: InodeId,
+    },
+    /// Says that a sync has reported a file's dropped writes to its caller. Later syncs and renames then succeed.
+    ClearDroppedWrites {
+        /// The file that was synced.
+        inode: InodeId,
+        /// From [`Reply::DroppedWrites`]. Writes that have been dropped since still count.
+        serial: Serial,
+    },
+    /// Comes before an owner's first write after a [`Commit`] or a [`Proposal`], so that meta knows whether writes are
+    /// dropped if the owner is lost. Fails with [`Error::Recalled`] if the ownership has ended.
+    ResumeWriting {
+        /// The file that the client is about to write.
+        inode: InodeId,
+        /// The epoch of the client's write lease.
+        epoch: Epoch,
+    },
 }
 
 impl Operation {
@@ -853,6 +874,8 @@ pub enum Reply {
     ViewPage(ViewPage),
     /// A directory's schedules, shortest interval first.
     Schedules(Vec<ScheduleInfo>),
+    /// Answers [`Operation::Sync`] if writes have been dropped. The serial identifies the latest such loss.
+    DroppedWrites(Serial),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

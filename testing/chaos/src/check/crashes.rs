@@ -87,7 +87,7 @@ fn can_be_interrupted(call: &Call) -> bool {
 }
 
 /// Whether the call must make the host's earlier writes to its file durable.
-fn persists(history: &History, call: &Call) -> bool {
+pub(super) fn persists(history: &History, call: &Call) -> bool {
     is_sync(history, call) || (call.request == Request::Close && is_open_for_writing(history, call))
 }
 

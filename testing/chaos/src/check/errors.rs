@@ -1,11 +1,11 @@
 //! Checks errors. No error may reach an application unless its own host was hit, or the error reports writes
-//! that were dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
+//! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
 
 use std::collections::HashMap;
 
 use super::Violation;
-use super::crashes::Crashes;
-use crate::history::{Call, Flush, History, Reply, Request};
+use super::crashes::{Crashes, persists};
+use crate::history::{Access, Call, Flush, History, Reply, Request, Timeline};
 use crate::workloads::snapshots;
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
@@ -26,7 +26,10 @@ fn is_excused(history: &History, call: &Call) -> bool {
     let was_hit = || history.timeline.hits_during(call.host, history.opened(call), call.end).next().is_some();
     match call.reply {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
-        Reply::Failed(errno) => errno == libc::EIO && reports_dropped_writes(history, call),
+        Reply::Failed(errno) => {
+            errno == libc::EIO
+                && (reports_dropped_writes(history, call) || reports_any_hosts_loss(history, call))
+        }
         Reply::ShortWrite(_) => was_hit(),
         _ => true,
     }
@@ -54,6 +57,33 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
     (must_persist_writes || (changes_contents(call) && inherits()))
         && on_file()
             .any(|write| write.start < opened && may_be_dropped(history, write) && is_unreported(write))
+}
+
+/// Whether the call is a sync, a rename or a link of a file that some host had changed or created, and not synced or
+/// closed, when that host was hit or crashed. That is allowed until an `fsync` on any host has reported it.
+fn reports_any_hosts_loss(history: &History, call: &Call) -> bool {
+    let on_file = || history.calls.iter().filter(|other| other.path == call.path);
+    let creates =
+        |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
+    let is_unreported = |host, from, until| {
+        let own = || on_file().filter(move |other| other.host == host && other.start <= until);
+        let syncs = own().filter(|sync| persists(history, sync) && sync.answered() && sync.end < from);
+        let clean_at = syncs.map(|sync| sync.start).max();
+        let is_own_sync = |change: &Call| is_sync(history, change) && change.answered() && change.end < from;
+        let is_unsynced = |change: &Call| {
+            (changes_contents(change) || creates(change))
+                && clean_at.is_none_or(|time| change.end > time && !is_own_sync(change))
+        };
+        let clears =
+            |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
+        from <= call.end
+            && own().any(is_unsynced)
+            && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < call.start)
+    };
+    let Timeline { hits, process_crashes, .. } = &history.timeline;
+    matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. })
+        && (hits.iter().any(|hit| is_unreported(hit.host, hit.from, hit.until))
+            || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
 }
 
 /// A change that failed may have been buffered first.
@@ -129,6 +159,21 @@ mod tests {
             sketch.through(file, Request::Sync { data_only: false }, EIO);
         }
         assert_eq!(verdict(&sketch), ["an error reached an application"; 3]);
+    }
+
+    #[test]
+    fn another_host_may_report_only_unsynced_writes_and_only_once() {
+        let mut sketch = Sketch::default();
+        let [unsynced, synced] = ["unsynced", "synced"].map(|path| sketch.open_to_write(1, path));
+        [unsynced, synced].into_iter().for_each(|file| _ = sketch.through(file, write(0, 8, 1), Reply::Done));
+        sketch.sync(synced);
+        sketch.hit(1);
+        let fail_sync = |sketch: &Sketch, path| sketch.and(0, path, Request::Sync { data_only: false }, EIO);
+        let reported = fail_sync(&sketch, "unsynced");
+        assert!(verdict(&reported).is_empty());
+        for wrong in [fail_sync(&reported, "unsynced"), fail_sync(&sketch, "synced")] {
+            assert_eq!(verdict(&wrong), ["an error reached an application"]);
+        }
     }
 
     #[test]

@@ -4,8 +4,9 @@
 //! it takes on the directory, and on one file's contents and attributes, and each of those is searched by
 //! itself.
 //!
-//! Only a *frail* host, which faults may silence for longer than its lease, may get errors. Its writes since
-//! its descriptor's last sync are then *optional*. They must still take effect during their calls, so one
+//! Only a *frail* host, which faults may silence for longer than its lease, may get errors, except that any host's sync,
+//! rename or link may report that a frail host has lost writes. Its writes since the file's last sync are *optional*.
+//! They must still take effect during their calls, so one
 //! that lands late, over another host's write, is caught.
 //!
 //! A host that is frail because it crashes is held to more: it keeps its locks, and its calls that change nothing never
@@ -66,6 +67,31 @@ fn follows_own_write(call: &Call, calls: &[Call]) -> bool {
     calls.iter().filter(is_own).any(|other| writes(other) && other.time.start <= call.time.end)
 }
 
+/// Whether a frail host had begun to write or create the call's file. A rename does not say which file it moves.
+fn follows_frail_writer(call: &Call, calls: &[Call]) -> bool {
+    let is_about = |other: &Call| other.inode == call.inode || matches!(call.request, Request::Rename(..));
+    let mut earlier = calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
+    earlier.any(|other| match other.request {
+        Request::Open(_, opening) => opening.create && (is_about(other) || other.errno().is_some()),
+        _ => writes(other) && is_about(other),
+    })
+}
+
+/// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
+/// may have reported the change's loss, or the file may have been emptied.
+fn is_synced(change: &Call, on_file: &[&Call]) -> bool {
+    let may_clear_error = |call: &Call| match call.request {
+        Request::Truncate(0) => true,
+        Request::Open(_, opening) => opening.truncate,
+        _ => call.errno().is_some(),
+    };
+    let later = || on_file.iter().filter(|call| call.time.end > change.time.start);
+    let syncs =
+        later().filter(|call| matches!(call.request, Request::Sync) && call.time.start > change.time.end);
+    let mut syncs = syncs.filter(|sync| sync.errno().is_none());
+    syncs.any(|sync| !later().any(|call| may_clear_error(call) && call.time.start < sync.time.end))
+}
+
 fn writes(call: &Call) -> bool {
     matches!(call.request, Request::Write { .. } | Request::Append { .. } | Request::Punch(_))
 }
@@ -80,6 +106,11 @@ fn survives_a_crash(request: &Request) -> bool {
 fn is_possible(call: &Call, calls: &[Call]) -> bool {
     let Some(errno) = call.errno() else { return true };
     match (&call.request, errno) {
+        (Request::Sync | Request::Rename(..) | Request::Link(_), libc::EIO)
+            if follows_frail_writer(call, calls) =>
+        {
+            true
+        }
         (Request::Read(_), libc::EIO) if call.may_crash => follows_own_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
@@ -139,7 +170,10 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
 fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
     use Request::{Allocate, Close, Sync, Truncate};
     let resizes = matches!(change.request, Truncate(_) | Allocate(_));
-    if !change.is_frail || !(writes(change) || (resizes && change.errno().is_some())) {
+    if !change.is_frail
+        || !(writes(change) || (resizes && change.errno().is_some()))
+        || is_synced(change, on_file)
+    {
         return None;
     }
     let mut later =

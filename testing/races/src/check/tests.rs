@@ -55,6 +55,17 @@ fn a_write_may_vanish_only_if_its_host_is_told_and_may_never_land_late() {
 }
 
 #[test]
+fn another_hosts_sync_covers_a_frail_hosts_write_or_fails() {
+    let (frail, lost) = (|call| Call { is_frail: true, ..call }, || Answer::Failed(libc::EIO));
+    let history = |synced| {
+        let (sync, close) = (call(1, 2..3, Request::Sync, synced), call(0, 4..5, Request::Close, lost()));
+        [frail(write(0, 0..1, 0, 1..3)), sync, frail(close), read(8..9, &[])]
+    };
+    assert!(is_explained(SMALL, &history(lost())) && !is_explained(SMALL, &history(Answer::Done)));
+    assert!(!is_explained(SMALL, &[write(0, 0..1, 0, 1..3), call(1, 2..3, Request::Sync, lost())]));
+}
+
+#[test]
 fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_may_not_fail() {
     let failed = |time, request| Call {
         is_frail: true,

@@ -92,6 +92,7 @@ impl Volume {
             is_immutable: true,
             frozen_below: view.snapshot.frozen_below,
             origins: self.tree.origins_of_view(&view),
+            has_dropped_writes: false,
         })
     }
 }

@@ -14,6 +14,7 @@ mod recovery;
 mod scale;
 mod simulation;
 mod snapshots;
+mod syncs;
 mod takeovers;
 mod writing;
 

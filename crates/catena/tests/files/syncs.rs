@@ -1,0 +1,106 @@
+//! A sync, a rename or a link covers every host's writes to the file, or it fails.
+
+use catena_client::{
+    AttributeChanges, Client, KernelOffset, OpenOptions, ROOT, RenameMode, Result, WriteKind, WriteOptions,
+};
+use catena_lab::Kind;
+
+use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, errno, load, pattern, store};
+
+const EIO: Option<i32> = Some(libc::EIO);
+
+fn sync(client: &Client, name: &str) -> Result<()> {
+    let handle = client.open(client.lookup(ROOT, name.as_bytes())?.inode, OpenOptions::default())?;
+    client.fsync(handle).and(client.release(handle))
+}
+
+fn rename(client: &Client, name: &str) -> Result<()> {
+    client.rename(ROOT, name.as_bytes(), ROOT, format!("{name}.done").as_bytes(), RenameMode::Replace)
+}
+
+fn link(client: &Client, name: &str) -> Result<()> {
+    let inode = client.lookup(ROOT, name.as_bytes())?.inode;
+    client.link(inode, ROOT, format!("{name}.link").as_bytes()).map(drop)
+}
+
+/// Leaves `bytes` in the writer's memory, as a slice of a file that `other` writes too.
+fn write_slice(writer: &Client, other: &Client, name: &str, bytes: &[u8]) -> File {
+    let first = File::open(other, name);
+    first.write(0, b"first");
+    let slice = File::open(writer, name);
+    slice.write(CHUNK, bytes);
+    first
+}
+
+#[test]
+fn a_sync_a_rename_and_a_link_make_another_hosts_writes_durable() {
+    let cluster = Cluster::up();
+    let [writer, other] = cluster.clients();
+    let bytes = pattern(1, 3 * MIB);
+    for (name, publish) in [("synced", sync as fn(&_, &_) -> _), ("renamed", rename), ("linked", link)] {
+        File::open(&writer, name).write(0, &bytes);
+        publish(&other, name).unwrap();
+        let name = format!("slice-{name}");
+        write_slice(&writer, &other, &name, &bytes);
+        publish(&other, &name).unwrap();
+    }
+    drop(writer);
+    for name in ["synced", "renamed.done", "linked.link"] {
+        assert_same(&load(&other, name), &bytes);
+        assert_same(load(&other, &format!("slice-{name}")).get(CHUNK..).unwrap_or_default(), &bytes);
+    }
+}
+
+#[test]
+fn a_sync_waits_for_another_hosts_appends() {
+    let cluster = Cluster::up();
+    let [writer, other] = cluster.clients().map(|client| File::open(&client, "log"));
+    let append = |file: &File| {
+        let at_end = KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
+        file.client.write_for_kernel(file.handle, at_end, b"record", WriteOptions::default()).unwrap();
+    };
+    // Taking turns makes the file shared.
+    [&writer, &other].repeat(4).into_iter().for_each(append);
+    other.sync();
+    let servers = cluster.plan().nodes(Kind::Storage);
+    cluster.fail_together(&servers, true).unwrap();
+    append(&writer);
+    let has_returned = std::thread::scope(|scope| {
+        let sync = scope.spawn(|| other.sync());
+        // Too short a time could only make this pass.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let has_returned = sync.is_finished();
+        cluster.end_faults().unwrap();
+        has_returned
+    });
+    assert!(!has_returned, "the sync returned while no drive could have the record");
+}
+
+#[test]
+fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported_them() {
+    let cluster = Cluster::up();
+    let [writer, other] = cluster.clients();
+    store(&other, "emptied", b"old");
+    let [synced, resumed, emptied] = ["synced", "resumed", "emptied"].map(|name| File::open(&writer, name));
+    for file in [&synced, &resumed] {
+        file.write(0, b"synced");
+        file.sync();
+    }
+    [&resumed, &emptied].iter().for_each(|file| file.write(6, b" and lost"));
+    write_slice(&writer, &other, "slice", &pattern(1, 3 * MIB));
+    let emptied_inode = emptied.inode;
+    drop((writer, synced, resumed, emptied));
+
+    // Another call finds the loss first, and the leader that knew of it dies.
+    assert_eq!(load(&other, "resumed"), b"synced");
+    cluster.kill(Kind::Meta.node(0)).unwrap();
+    cluster.start(Kind::Meta.node(0)).unwrap();
+    for name in ["resumed", "slice"] {
+        let calls = [rename, link, sync, sync, link, rename].map(|call| errno(call(&other, name)));
+        assert_eq!(calls, [EIO, EIO, EIO, None, None, None], "{name}");
+    }
+    other.setattr(emptied_inode, None, AttributeChanges { size: Some(0), ..Default::default() }).unwrap();
+    for name in ["synced", "emptied"] {
+        assert_eq!([sync, rename].map(|call| errno(call(&other, name))), [None, None], "{name}");
+    }
+}

@@ -1,0 +1,122 @@
+//! A sync, a rename or a link covers every client's writes to the file that have returned, or it fails.
+//!
+//! Writes that are not durable are with an owner, under a range lease, or in the file's backlog. The call waits for
+//! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
+//! reported that, or the file is emptied.
+//!
+//! An owner counts as having unsynced writes from its grant to its next commit, and again from its `ResumeWriting`. So
+//! an owner that dies with everything synced leaves no error.
+//!
+//! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
+//! knows of no dropped writes, and counts every owner as having unsynced writes.
+
+use catena_types::{ClientId, Epoch, Feature, InodeId};
+use catena_wire::meta::{Error, LeaseMode, Serial};
+
+use super::leases::Right;
+use super::waiters::Waiter;
+use super::{Attempt, Volume};
+use crate::tree::{Change, SyncState};
+
+impl Volume {
+    /// Succeeds once the writes that had returned on other clients when the call arrived are durable or dropped. Returns
+    /// [`SyncState::dropped`].
+    pub(super) fn sync(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt<Option<Serial>> {
+        if self.tree.file(inode).is_err() {
+            return Ok(None);
+        }
+        let owner = self.leases.owner(inode);
+        if owner != Some(waiter.client) {
+            if owner.is_some() && !self.sync_state(inode).is_owner_synced {
+                self.recall(inode, &[Right::Owned], None)?;
+            }
+            self.decide_proposal(inode)?;
+        }
+        self.recall_ranges_of_others(inode, waiter.client).and(self.await_appends(inode, waiter.arrived))?;
+        Ok(self.sync_state(inode).dropped)
+    }
+
+    /// For a rename or a link, by which programs publish a finished file.
+    pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
+        match self.sync(waiter, inode)? {
+            // An older client could never clear the error.
+            Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn resume_writing(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        epoch: Epoch,
+    ) -> Result<(), Error> {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
+            return Err(Error::Recalled);
+        }
+        self.edit_sync_state(inode, |state| state.is_owner_synced = false);
+        Ok(())
+    }
+
+    /// For an owner that has published or proposed all its writes. An older client would write again without a word.
+    pub(super) fn record_owner_synced(&mut self, inode: InodeId, owner: ClientId) {
+        let is_synced = self.knows_sync_states(owner);
+        self.edit_sync_state(inode, |state| state.is_owner_synced = is_synced);
+    }
+
+    /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
+    pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
+        let is_unsynced_owner =
+            self.tree.write_epochs[&inode].owned && !self.sync_state(inode).is_owner_synced;
+        if abandoned && (is_unsynced_owner || self.may_have_unreclaimed_appends(inode, client))
+            || self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
+        {
+            self.record_dropped_writes(inode);
+        }
+        self.edit_sync_state(inode, |state| state.is_owner_synced = false);
+    }
+
+    pub(super) fn record_dropped_writes(&mut self, inode: InodeId) {
+        if self.tree.file(inode).is_ok() {
+            let serial = self.next_serial();
+            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+        }
+    }
+
+    /// Forgets the writes that had been dropped by `serial`.
+    pub(super) fn clear_dropped_writes(&mut self, inode: InodeId, serial: Serial) {
+        self.edit_sync_state(inode, |state| {
+            state.dropped = state.dropped.filter(|&dropped| dropped > serial)
+        });
+    }
+
+    /// Moves the states that are only in memory into the tree, if the format level now allows that.
+    pub(super) fn store_sync_states(&mut self) {
+        for (inode, unstored) in std::mem::take(&mut self.unstored_sync_states) {
+            self.edit_sync_state(inode, |state| *state = unstored);
+        }
+    }
+
+    pub(super) fn sync_state(&self, inode: InodeId) -> SyncState {
+        let state = self.tree.sync_states.get(&inode).or_else(|| self.unstored_sync_states.get(&inode));
+        state.copied().unwrap_or_default()
+    }
+
+    fn edit_sync_state(&mut self, inode: InodeId, edit: impl FnOnce(&mut SyncState)) {
+        let before = self.sync_state(inode);
+        let mut state = before;
+        edit(&mut state);
+        match self.tree.format_level.allows(Feature::StoredSyncStates) {
+            _ if state == before => {}
+            true => self.change(Change::SyncState { inode, state }),
+            false if state == SyncState::default() => _ = self.unstored_sync_states.remove(&inode),
+            false => _ = self.unstored_sync_states.insert(inode, state),
+        }
+    }
+
+    fn knows_sync_states(&self, client: ClientId) -> bool {
+        self.sessions
+            .get(&client)
+            .is_some_and(|session| session.newest_level.allows(Feature::StoredSyncStates))
+    }
+}
