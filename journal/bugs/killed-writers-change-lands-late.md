@@ -9,9 +9,9 @@ TCP then delivered the dead process's write. A large append landed late too, eve
 
 **Fix.** The call itself now waits, so that its process cannot exit before the change is harmless. That also covers a lock on another file, and a scheduler that starts a successor when the process has gone.
 Holding back only the unlock would cover neither. A write that fails tells meta, and returns once meta has recalled every lease on the file: whoever uses the file next waits for the fence.
-An append is withdrawn. Meta either fails every copy of it, or makes later calls wait for its record.
+An append is withdrawn. Meta fails every copy of it, and drops a large record that it has ordered. If it has ordered a small record, it makes later calls wait for that record.
 
 **Cost.** A process whose write or append to a shared file has been sent cannot be killed while its host cannot reach meta. A write also waits for the recall, and so for other processes' writes to that file that are in progress.
 A new request, `AwaitFence`, in protocol 8. With a meta server of protocol 7 a write does not wait, and an append cannot be interrupted.
 
-**Test.** `a_killed_writers_overwrite_does_not_land_over_a_later_write_of_any_host` and `a_killed_append_comes_before_later_calls_or_never_lands` in `crates/catena/tests/files/late_changes.rs`.
+**Test.** `a_killed_writers_overwrite_does_not_land_over_a_later_write_of_any_host`, `a_large_append_that_is_killed_on_its_way_to_the_chains_is_withdrawn` and `a_killed_append_comes_before_later_calls_or_never_lands` in `crates/catena/tests/files/late_changes.rs`.

@@ -165,3 +165,23 @@ fn a_killed_append_comes_before_later_calls_or_never_lands() {
         assert!(outcome != Some(libc::EINTR) || size == SIZE, "append {number} gave EINTR and took effect");
     }
 }
+
+#[test]
+fn a_large_append_that_is_killed_on_its_way_to_the_chains_is_withdrawn() {
+    let cluster = Cluster::up();
+    let [old, new] = cluster.clients().map(|client| File::open(&client, "log"));
+    old.write(0, &vec![0; SIZE]);
+    while_sharing(&[&old, &new], || settle(500));
+    cluster.fail_together(&cluster.plan().nodes(Kind::Storage), true).unwrap();
+    let killed = Interrupt::default();
+    std::thread::scope(|scope| {
+        let append = scope.spawn(|| killed.guard(|| errno(LARGE_APPEND(&old))));
+        settle(200);
+        killed.raise();
+        assert_eq!(append.join().unwrap(), Some(libc::EINTR));
+    });
+    cluster.end_faults().unwrap();
+    [&new, &old].iter().for_each(|file| APPEND(file).unwrap());
+    [&new, &old].iter().for_each(|file| file.sync());
+    assert_same(&new.read(SIZE, MIB), b"latelate");
+}

@@ -213,17 +213,13 @@ impl Session {
         check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
-        let (client, joined) = Default::default();
-        let call = Call {
-            client,
-            join_serial: joined,
-            sequence: ticket.sequence,
-            oldest_in_flight: 0,
-            releases,
-            operation,
-            withdraw: false,
-        };
-        runtime().block_on(self.deliver(call, check, accept))
+        runtime().block_on(self.deliver(unsent_call(ticket, releases, operation), check, accept))
+    }
+
+    /// Withdraws a direct append whose order has been answered.
+    pub fn withdraw(&self, ticket: &Ticket, operation: Operation) -> Result<Reply> {
+        let call = Call { withdraw: true, ..unsent_call(ticket, Vec::new(), operation) };
+        interrupt::shielded(|| runtime().block_on(self.deliver(call, || Ok(()), |_| true)))
     }
 
     /// Asks the leader something that needs no session.
@@ -276,18 +272,32 @@ impl Session {
                 Err(error) if !in_doubt => return Err(error),
                 checked => withdrawn_for = withdrawn_for.or(checked.err()),
             }
-            (in_doubt, call.withdraw) = (!changes_nothing, withdrawn_for.is_some());
+            in_doubt = !changes_nothing;
+            call.withdraw |= withdrawn_for.is_some();
             let interruptible = may_interrupt && !call.withdraw;
             match attempt(&joined, &Request::Call(call.clone()), &mut links, interruptible).await {
                 Err(error) if in_doubt && error.is_errno(Errno::INTR) => withdrawn_for = Some(error),
                 Err(error) => return Err(error),
                 Ok(Some(Err(meta::Error::Withdrawn))) => {
-                    return Err(withdrawn_for.unwrap_or_else(Error::unexpected_reply));
+                    return Err(withdrawn_for.unwrap_or(meta::Error::Withdrawn.into()));
                 }
                 Ok(Some(response)) if response.as_ref().map_or(true, &accept) => return Ok(response?),
                 Ok(_) => {}
             }
         }
+    }
+}
+
+fn unsent_call(ticket: &Ticket, releases: Vec<Release>, operation: Operation) -> Call {
+    let (client, join_serial, oldest_in_flight) = Default::default();
+    Call {
+        client,
+        join_serial,
+        sequence: ticket.sequence,
+        oldest_in_flight,
+        releases,
+        operation,
+        withdraw: false,
     }
 }
 

@@ -6,8 +6,7 @@
 //! again. The thread holds no lease: a fence stops a late write.
 //!
 //! Other hosts' appends wait for an ordered record. So the thread also makes the call that orders the record, and
-//! once it is ordered finishes even if its caller is interrupted. An interrupted caller returns only when the record
-//! has been ordered or never will be.
+//! goes on until meta has published or dropped it. An interrupted caller withdraws the record before it returns.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -15,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
-use catena_wire::meta::{Operation, Placement, PlacementOutcome, Reply, Serial};
+use catena_wire::meta::{self, Operation, Placement, PlacementOutcome, Reply, Serial};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -26,6 +25,7 @@ use crate::client::Core;
 use crate::handle::errors::ErrorCounts;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces};
+use crate::session::Ticket;
 use crate::{Error, Interrupt, Result, interrupt};
 
 /// Shorter records go through meta, which writes them in batches.
@@ -50,8 +50,8 @@ struct DirectAppend {
     errors: ErrorCounts,
     /// The caller's.
     interrupt: Interrupt,
-    /// Locked for the length of the call that orders the record.
-    is_ordered: Arc<Mutex<bool>>,
+    /// The record's place in the order. Locked for the length of the call that asks for it.
+    serial: Arc<Mutex<Option<Serial>>>,
     /// Gets `None` if the caller may return early, and then the record's offset once it is durable.
     progress: SyncSender<Result<Option<u64>>>,
 }
@@ -74,7 +74,8 @@ impl Core {
             let ticket = Arc::new(inode.session.ticket());
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
             let (progress, updates) = mpsc::sync_channel(2);
-            let is_ordered = Arc::<Mutex<bool>>::default();
+            let (ticket, serial, length) =
+                (record.ticket.clone(), Arc::<Mutex<_>>::default(), record.bytes.len());
             let append = DirectAppend {
                 core: self.clone(),
                 inode: inode.clone(),
@@ -82,12 +83,14 @@ impl Core {
                 oldest,
                 errors,
                 interrupt: interrupt::current(),
-                is_ordered: is_ordered.clone(),
+                serial: serial.clone(),
                 progress,
             };
             self.writes.appenders.run(move || append.run(earlier));
-            await_record(&updates, may_return_early)
-                .map_err(|error| if *is_ordered.lock() { error.after_partial_change() } else { error })
+            await_record(&updates, may_return_early).or_else(|error| match *serial.lock() {
+                Some(serial) if error.is_errno(Errno::INTR) => withdraw(inode, &ticket, serial, length),
+                _ => Err(error),
+            })
         });
         state.shared.last_used = Moment::now();
         outcome
@@ -122,6 +125,30 @@ fn await_record(updates: &Receiver<Result<Option<u64>>>, may_return_early: bool)
     }
 }
 
+/// For an interrupted caller whose record has been ordered. Returns the record's offset if it has been published
+/// meanwhile.
+fn withdraw(inode: &Inode, ticket: &Ticket, serial: Serial, length: usize) -> Result<u64> {
+    let operation =
+        Operation::OrderDirectAppend { inode: inode.id, length: length as u64, oldest_pending: None };
+    match inode.session.withdraw(ticket, operation) {
+        Ok(Reply::Appended { offset }) => Ok(offset),
+        // An earlier release of meta keeps the record.
+        Ok(_) => Err(meta::Error::Unfinished.into()),
+        Err(error) if error.is(meta::Error::Withdrawn) => {
+            forget_record(inode, serial);
+            Err(Errno::INTR.into())
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn forget_record(inode: &Inode, serial: Serial) {
+    let mut state = inode.state.lock();
+    state.pending_appends.forget(serial..=serial);
+    state.save();
+    inode.changed.notify_all();
+}
+
 impl DirectAppend {
     /// A record that is lost stays pending, so that the file's next append or sync reports the loss.
     fn run(self, earlier: EarlierAppends) {
@@ -131,17 +158,14 @@ impl DirectAppend {
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
-            let mut state = inode.state.lock();
-            state.pending_appends.forget(serial..=serial);
-            state.save();
-            inode.changed.notify_all();
+            forget_record(&inode, serial);
         }
         let _ = progress.send(outcome.map(|(_, offset)| Some(offset)));
     }
 
     fn order(&self) -> Result<Serial> {
         let Self { core, inode, record, oldest, errors, .. } = self;
-        let mut is_ordered = self.is_ordered.lock();
+        let mut serial = self.serial.lock();
         // The caller may have left while this job was queued.
         interrupt::check()?;
         let length = record.bytes.len() as u64;
@@ -158,7 +182,7 @@ impl DirectAppend {
         let Reply::OrderedDirect { ordered, may_return, .. } = reply else {
             return Err(Error::unexpected_reply());
         };
-        *is_ordered = true;
+        *serial = Some(ordered.serial);
         if may_return {
             let _ = self.progress.send(Ok(None));
         }

@@ -35,7 +35,7 @@ use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
-use crate::tree::{Change, Loss, Outcome, WriteEpoch};
+use crate::tree::{Change, Loss, Outcome, Taint, WriteEpoch};
 
 const BATCH_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_BYTES: usize = 2 * BATCH_BYTES;
@@ -380,6 +380,23 @@ impl Volume {
         records.make_contiguous().sort_by_key(|record| record.client != client);
         let count = records.partition_point(|record| record.client == client);
         self.finish_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
+    }
+
+    /// Drops a direct record whose append has not returned. The writer's other records stay. The stored outcome keeps a
+    /// later leader from taking the record back from the writer, who will not write it.
+    pub(super) fn withdraw_direct(&mut self, inode: InodeId, key: Key) {
+        let is_meant =
+            |record: &Record| (record.client, record.sequence) == key && record.direct_length.is_some();
+        let Some(backlog) = self.backlogs.get_mut(&inode) else { return };
+        let Some(record) =
+            backlog.records.iter().position(is_meant).and_then(|at| backlog.records.remove(at))
+        else {
+            return;
+        };
+        self.add_taint(inode, Taint::DirtyTail);
+        self.uncount(inode, &record);
+        self.record_outcome(key.0, key.1, Outcome::Done);
+        self.waiters.wake(inode);
     }
 
     /// Tries again what could not be written, and takes the mark off files that are no longer appended to.

@@ -71,7 +71,9 @@ impl Volume {
                 self.backlogs.acknowledge_call(*inode, client, sequence);
                 Error::Unfinished
             }
-            // Other appends wait for a direct record, and only its writer can write it.
+            Operation::OrderDirectAppend { inode, .. } => {
+                return self.withdraw_direct(*inode, (client, sequence));
+            }
             _ => return,
         };
         self.session(client).failed.entry(sequence).or_insert(error);
@@ -378,6 +380,9 @@ impl Volume {
                     UNLIMITED => Ok(Reply::Done),
                     quota_grant => Ok(Reply::QuotaGrant(quota_grant)),
                 }
+            }
+            (Operation::OrderDirectAppend { .. } | Operation::PlaceDirectAppend { .. }, Outcome::Done) => {
+                Err(Error::Withdrawn.into())
             }
             (_, Outcome::Lost(loss)) => Err(Error::from(loss).into()),
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),

@@ -179,7 +179,7 @@ pub enum Error {
     /// The call was [withdrawn](super::Call::withdraw) in time. It has changed nothing, and never will.
     #[error("the call was withdrawn")]
     Withdrawn,
-    /// An append was withdrawn after it had been ordered. It comes before every later call, unless it is lost.
+    /// A small append was withdrawn after it had been ordered. It comes before every later call, unless it is lost.
     #[error("the append was cut short, and may have taken effect")]
     Unfinished,
     /// The inode's owners are not those in [`AttributeChanges::if_owned_by`](super::AttributeChanges::if_owned_by).

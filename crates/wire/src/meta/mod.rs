@@ -268,7 +268,7 @@ pub struct Call {
     /// What the client wants done.
     pub operation: Operation,
     /// The client no longer wants the call, of which earlier copies may be waiting at meta or in the network. If the
-    /// call has taken effect, or is a direct append that has been ordered, it is answered as usual. Otherwise it fails
+    /// call has taken effect, it is answered as usual. A direct append has not until it is published. Otherwise it fails
     /// with [`Error::Withdrawn`] or [`Error::Unfinished`]. A leader of protocol version 7 carries the call out.
     #[serde(default)]
     pub withdraw: bool,

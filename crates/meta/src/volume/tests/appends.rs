@@ -17,7 +17,7 @@ fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAp
     }
 }
 
-fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
+pub(super) fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
     let Err(Error::Rejoin { floor }) = rig.call(client, Operation::Release) else { panic!("still joined") };
     rig.ask(Request::Join(Join {
         client,

@@ -1,5 +1,6 @@
 //! A change whose caller is gone comes before every later call, or never takes effect.
 
+use super::appends::rejoin_with;
 use super::writing::{append, repair, shared_file};
 use super::*;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
@@ -78,12 +79,21 @@ fn a_withdrawn_call_never_takes_effect_unless_it_has_already() {
 }
 
 #[test]
-fn a_withdrawn_large_append_that_has_been_ordered_is_still_its_writers_to_write() {
+fn a_withdrawn_large_append_holds_nobody_up_and_does_not_return_with_a_new_leader() {
     let mut rig = Rig::new();
-    let inode = rig.make_written("log", 10);
+    let inode = rig.make_written("log", CHUNK);
     let order = Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None };
-    rig.call(A, order.clone()).unwrap();
-    assert!(matches!(rig.withdraw(A, order), Some(Ok(Reply::OrderedDirect { .. }))));
+    let Ok(Reply::OrderedDirect { ordered, .. }) = rig.call(A, order.clone()) else { panic!("not ordered") };
+    let (sequence, serial) = (rig.peer(A).sequence, ordered.serial);
+    assert_eq!(rig.withdraw(A, order), Some(Err(Error::Withdrawn)));
+    assert_eq!(rig.stat(inode).size, CHUNK);
+
+    rig.fail_over();
+    let kept =
+        PendingAppend { inode, sequence, serial, bytes: Default::default(), direct_length: Some(CHUNK) };
+    rejoin_with(&mut rig, A, vec![kept]);
+    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    assert_eq!(rig.stat(inode).size, CHUNK);
 }
 
 #[test]
