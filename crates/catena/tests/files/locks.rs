@@ -48,7 +48,7 @@ fn a_close_does_not_undo_the_lock_that_follows_it() {
     cluster.pause(meta).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| client.release(old).unwrap());
-        eventually("the close has begun", || errno(client.fsync(old)) == Some(libc::EBADF));
+        eventually("the close has begun", || errno(client.flush(old, 0)) == Some(libc::EBADF));
         settle();
         locks.iter().for_each(|lock| drop(scope.spawn(|| client.lock(new.handle, *lock, true).unwrap())));
         settle();
