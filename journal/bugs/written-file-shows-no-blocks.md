@@ -1,12 +1,11 @@
-# Other hosts see no blocks in a written file, so `tar --sparse` archives zeros
+# `tar --sparse` on another host archived zeros
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** A host sized a file with `ftruncate` and wrote into it. For about 5 s other hosts saw `st_blocks` 0, and `tar --sparse` took the
-file for one hole.
+**How it showed.** A host set a file's size and then filled it. For up to 5 s other hosts saw no blocks in it, so `tar --sparse` took it for one hole and exited with success.
 
-**Cause.** The owner reports only its size and time, so holes that it has filled are not counted.
+**Cause.** The owner reported only its size and time, so filled holes did not count.
 
-**Fix.** Not yet attempted. While another client owns the file, report all of it as allocated.
+**Fix.** An owner that has filled a hole commits before it answers, [as for a larger size](seen-size-disappears.md).
 
 **Test.** `test_tar_on_another_host_archives_what_was_written_into_a_hole` in `testing/regressions/test_write_guarantees.py`.

@@ -266,11 +266,7 @@ impl LeaseHolder for Core {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QuerySize { serial, .. } => {
-                let state = inode.state.lock();
-                let is_newer = state.owner.as_ref().is_some_and(|owner| !owner.has_failed)
-                    || state.committing_epoch.is_some();
-                let status = is_newer.then(|| (state.attributes.size, state.attributes.modified));
-                drop(state);
+                let Ok(status) = core.status_for_others(&inode) else { return };
                 let _ = inode.session.call(Operation::ReportSize {
                     inode: inode.id,
                     query: serial,

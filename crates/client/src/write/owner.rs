@@ -38,6 +38,7 @@ impl State {
     fn record_allocated(&mut self, new_chunks: u64) {
         let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
         self.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(self.attributes.size);
+        self.owner.iter_mut().for_each(|owner| owner.has_grown |= new_chunks > 0);
     }
 
     /// For an owner that has changed these bytes. An empty range only makes the file at least that long.
@@ -47,11 +48,13 @@ impl State {
         if start > attributes.size {
             attributes.gaps_end = start;
         }
+        let grows = end > attributes.size;
         attributes.size = attributes.size.max(end);
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
         if let Some(owner) = &mut self.owner {
             owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;
+            owner.has_grown |= grows;
         }
     }
 }
@@ -207,6 +210,18 @@ impl Core {
         self.publish_ranges(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         self.await_appends(inode, state)
+    }
+
+    /// For another host's `stat`, which must see no size or blocks that the loss of this host could take back. Returns
+    /// the size and the modification time, unless meta now has those of every write that had returned.
+    pub fn status_for_others(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<Option<(u64, Timestamp)>> {
+        let state = &mut inode.state.lock();
+        if state.is_mode_ending()
+            || state.owner.as_ref().is_some_and(|owner| owner.has_grown || owner.is_committing)
+        {
+            return self.sync(inode, state).map(|()| None);
+        }
+        Ok(state.owner.is_some().then_some((state.attributes.size, state.attributes.modified)))
     }
 
     /// Publishes the owner's size and new chunks at meta. The client stays the owner.

@@ -25,6 +25,8 @@ pub(crate) struct Owner {
     /// Since when meta has known that there may be unsynced writes. No write is buffered without this, so that meta can
     /// tell whether any are dropped if this host is lost.
     pub may_buffer_since: Option<Moment>,
+    /// The size or the allocated size has grown since the last commit.
+    pub(super) has_grown: bool,
     /// Counts the commits and proposals, each of which ends `may_buffer_since`.
     pub(super) seals: u64,
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
@@ -56,6 +58,7 @@ impl Owner {
             outbox: Outbox::default(),
             unsynced_since: None,
             may_buffer_since: Some(Moment::now()),
+            has_grown: false,
             seals: 0,
             changes: 0,
             durable_changes: 0,
@@ -111,6 +114,7 @@ impl Owner {
                 after: AfterCommit::Abandon,
             };
         }
+        self.has_grown = false;
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
         Commit {
             inode,

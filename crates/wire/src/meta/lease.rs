@@ -117,7 +117,8 @@ pub struct InodeInfo {
 pub enum Notice {
     /// Meta wants leases back.
     Recall(Recall),
-    /// Another client wants the size of a file that this one owns. Answer with `ReportSize`, without flushing.
+    /// Another client wants the size of a file that this one owns. Commit the file if it has grown, and
+    /// then answer with `ReportSize`.
     QuerySize {
         /// The inode concerned.
         inode: InodeId,
