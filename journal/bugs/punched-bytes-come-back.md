@@ -1,12 +1,13 @@
-# Punched bytes come back
+# Punched bytes came back after a crash
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** A host wrote across the end of a file, punched a hole in the same chunk, and its mount crashed. Other hosts then read the punched
-bytes again.
+**How it showed.** A host wrote across the end of a file, punched a hole in the same chunk, and crashed. Other hosts read the punched bytes again.
 
-**Cause.** The write moved the chunk to an uncommitted copy, and the punch changed only that copy.
+**Cause.** The write had moved the chunk to a copy that was not committed, and the punch changed only that copy. A punch was followed by a commit only in files with frozen chunks.
 
-**Fix.** Not yet attempted. Sync after every punch.
+**Fix.** Every punch inside the file ends with a commit.
+
+**Cost.** One commit for each punch.
 
 **Test.** `test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash` in `testing/regressions/test_write_guarantees.py`.

@@ -37,11 +37,6 @@ impl FrozenChunks {
         Self { below: info.frozen_below, origins: info.origins.clone() }
     }
 
-    /// False for a file that was never in a snapshot, and was not restored from one.
-    pub fn may_have_any(&self) -> bool {
-        self.below > 0 || !self.origins.0.is_empty()
-    }
-
     pub fn locate(&self, file: InodeId, index: u64, place: Place) -> StoredChunk {
         let id = self.origins.chunk(file, place, index);
         StoredChunk { chain: place.chain, id, is_frozen: place.generation < self.below || id.inode != file }

@@ -61,9 +61,9 @@ impl Core {
                 break outcome?;
             }
         }
-        // The hole may be in a copy of a frozen chunk, which this call or an earlier write made. If this host were lost
-        // before the copy is committed, the file would keep the frozen chunk, and the punched bytes would reappear.
-        if state.frozen.may_have_any() {
+        // The hole may be in a copy of a chunk: one that is frozen, that a write took across the end of the file, or that
+        // left an unhealthy chain. If this host were lost before the copy is committed, the punched bytes would reappear.
+        if range.start < state.attributes.size {
             self.sync(inode, &mut state)?;
             file.check_writes(&state)?;
         }
