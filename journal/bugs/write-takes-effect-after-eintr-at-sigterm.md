@@ -1,12 +1,11 @@
-# At SIGTERM a write gives `EINTR`, and takes effect
+# A write gave `EINTR` at SIGTERM, and took effect
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** The mount got SIGTERM while a write to a shared file was in flight. The write failed with `EINTR`, which promises that nothing
-changed, but its bytes were in the file.
+**How it showed.** A mount was stopped while a write to a shared file waited for its chain. The write gave `EINTR`, which says that nothing changed, and its bytes were in the file.
 
-**Cause.** The mount interrupts the calls in flight when it stops, even those that it has already sent.
+**Cause.** Every interrupted wait gave `EINTR`, however far the call had come.
 
-**Fix.** Not yet attempted. Let such a call finish, or answer `EIO`.
+**Fix.** A write, an append, a punch or a truncate that is interrupted after some of it was sent or buffered gives `EIO`. It gives `EINTR` only if nothing was sent, or if meta has confirmed its withdrawal.
 
 **Test.** `test_a_write_that_gives_eintr_at_sigterm_has_not_happened` in `testing/regressions/test_write_guarantees.py`.

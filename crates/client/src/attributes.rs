@@ -291,7 +291,7 @@ impl Core {
         check(&state)?;
         if self.grow_as_owner(inode, &mut state, &changes)? {
             drop(state);
-            return self.status(inode);
+            return self.status(inode).map_err(Error::after_partial_change);
         }
         let ends_mode =
             (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;

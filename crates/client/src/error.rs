@@ -91,6 +91,10 @@ impl Error {
         self
     }
 
+    pub(crate) fn after_change_if(self, has_changed: bool) -> Self {
+        if has_changed { self.after_partial_change() } else { self }
+    }
+
     pub(crate) fn unexpected_reply() -> Self {
         Self::io("the meta server's reply does not fit the request; check that versions match")
     }

@@ -13,7 +13,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::PendingUnlocks;
-use crate::{Attributes, Client, Creator, Handle, OpenOptions, Result, interrupt};
+use crate::{Attributes, Client, Creator, Error, Handle, OpenOptions, Result, interrupt};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Closing {
@@ -79,7 +79,7 @@ impl Client {
 
     /// Ends a write that must be durable when it returns. As [`Client::fsync`], but for this client's writes only.
     pub fn sync_own_writes(&self, handle: Handle) -> Result<()> {
-        self.sync_file(handle, false)
+        self.sync_file(handle, false).map_err(Error::after_partial_change)
     }
 
     fn sync_file(&self, handle: Handle, covers_others: bool) -> Result<()> {

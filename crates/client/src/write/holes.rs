@@ -14,7 +14,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{Piece, indexes, piece_of};
-use crate::{Client, Handle, Result, interrupt};
+use crate::{Client, Error, Handle, Result, interrupt};
 
 impl Client {
     /// As `fallocate(2)`, but it reserves nothing: every write goes to fresh space.
@@ -38,7 +38,8 @@ impl Client {
             }
             // Zero the range after growing the file, or an append could land in the range and stay there.
             if !action.is_empty() {
-                self.core.zero_range(file, range)?;
+                let has_grown = !mode.contains(KEEP_SIZE);
+                self.core.zero_range(file, range).map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
         })
@@ -64,7 +65,7 @@ impl Core {
         // The hole may be in a copy of a chunk: one that is frozen, that a write took across the end of the file, or that
         // left an unhealthy chain. If this host were lost before the copy is committed, the punched bytes would reappear.
         if range.start < state.attributes.size {
-            self.sync(inode, &mut state)?;
+            self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
             file.check_writes(&state)?;
         }
         Ok(())
@@ -105,8 +106,8 @@ impl Core {
         };
         // A patch that fails may still land, so the file must be fenced before another host gets it. Fencing drops
         // every unsynced write, whoever made it, so we check for a signal only between patches.
-        chunks.into_iter().try_for_each(|chunk| {
-            interrupt::check()?;
+        chunks.into_iter().enumerate().try_for_each(|(done, chunk)| {
+            interrupt::check().map_err(|error| error.after_change_if(done > 0))?;
             record_punch(state);
             let outcome = interrupt::shielded(|| zero_chunk(state, chunk));
             record_punch(state);

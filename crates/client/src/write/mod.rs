@@ -139,7 +139,9 @@ impl Client {
                 let max_end = range.start + MAX_STEP_BYTES as u64;
                 let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core.write_copy(file, Position::At(range.start), step)?;
+                self.core
+                    .write_copy(file, Position::At(range.start), step)
+                    .map_err(|error| error.after_change_if(range.start > offset))?;
                 range.start = end;
             }
             Ok(())
@@ -170,7 +172,9 @@ impl Client {
             let mut steps = bytes.chunks(MAX_STEP_BYTES);
             let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
             let offset = self.core.write_copy(file, Position::End, first)?;
-            steps.try_for_each(|step| self.core.write_copy(file, Position::End, step).map(drop))?;
+            steps
+                .try_for_each(|step| self.core.write_copy(file, Position::End, step).map(drop))
+                .map_err(Error::after_partial_change)?;
             Ok(offset)
         })
     }
@@ -187,7 +191,7 @@ impl Client {
             }
         })?;
         if file.options.sync {
-            self.sync_own_writes(handle).map_err(Error::after_partial_change)?;
+            self.sync_own_writes(handle)?;
         }
         self.core.check_running().map(|()| value)
     }
@@ -228,8 +232,7 @@ impl Core {
         self.write(file, position, &copy.bytes, WriteOptions { accepted: None, zero_copy: Some(&copy) })
     }
 
-    /// Returns the offset written at, if the position is [`Position::End`]. The lease may change during any wait, so an
-    /// attempt that has waited returns `None`, and the next attempt checks the lease again.
+    /// Returns the offset written at, if the position is [`Position::End`].
     fn write(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -249,6 +252,16 @@ impl Core {
             progress,
             lease_requests: None,
         };
+        let outcome = self.attempt_until_written(state, &mut write);
+        outcome.map_err(|error| {
+            error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
+        })
+    }
+
+    /// The lease may change during any wait, so an attempt that has waited returns `None`, and the next attempt checks
+    /// the lease again.
+    fn attempt_until_written(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<u64> {
+        let file = write.file;
         loop {
             self.lease(&file.inode, state, write.want)?;
             file.check_writes(state)?;
@@ -269,17 +282,17 @@ impl Core {
                     None
                 }
                 Position::IfUnwritten { offset, .. } if write.may_stay_shared(state, offset) => {
-                    self.attempt_as_sharer(state, &mut write)?
+                    self.attempt_as_sharer(state, write)?
                 }
                 Position::IfUnwritten { offset, checked }
                     if checked != Some((state.lease_generation, state.attributes.size))
                         || state.owner.is_none() =>
                 {
-                    self.check_unwritten(state, &mut write, offset)?;
+                    self.check_unwritten(state, write, offset)?;
                     None
                 }
-                _ if state.owner.is_some() => self.attempt_as_owner(state, &mut write)?,
-                _ => self.attempt_as_sharer(state, &mut write)?,
+                _ if state.owner.is_some() => self.attempt_as_owner(state, write)?,
+                _ => self.attempt_as_sharer(state, write)?,
             };
             if let Some(offset) = offset {
                 return Ok(offset);

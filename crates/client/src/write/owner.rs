@@ -318,7 +318,7 @@ impl Core {
         }
         let errors = state.errors.counts();
         state.record_written(size..size);
-        self.sync(inode, state)?;
+        self.sync(inode, state).map_err(Error::after_partial_change)?;
         state.errors.check_writes_since(&errors)?;
         Ok(true)
     }

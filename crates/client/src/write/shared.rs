@@ -20,6 +20,10 @@ use crate::{Error, Result, interrupt};
 pub(super) struct Progress(Vec<u64>);
 
 impl Progress {
+    pub fn has_begun(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     pub fn remaining(&self, range: Range<u64>) -> impl Iterator<Item = Piece> {
         pieces(range).filter(|piece| !self.0.contains(&piece.index))
     }
