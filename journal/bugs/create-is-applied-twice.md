@@ -1,12 +1,11 @@
-# One create is applied twice
+# One create was applied twice
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** Meta created a file, and its reply was lost. Another host removed the file. The first host's one call then created it again, so a
-job that is queued as a file runs twice.
+**How it showed.** Meta carried out a create, and its reply was lost. Another host removed the file. The retry gave `ESTALE`, the kernel repeated the call, and the file appeared again.
 
-**Cause.** Meta builds the reply to a retry from the present state, and gives `ESTALE` if the inode has gone. The kernel then repeats the call.
+**Cause.** Meta builds the reply to a retry from the present state, in which the inode had gone.
 
-**Fix.** Not yet attempted. Answer such a retry with an error that nobody repeats.
+**Fix.** Such a retry of a create or a link now gives `EIO`, which nothing repeats. It cannot succeed, because there is no inode to return.
 
-**Test.** `test_a_create_whose_reply_was_lost_takes_effect_once` in `testing/regressions/test_write_guarantees.py`.
+**Test.** `the_retry_of_a_create_whose_file_has_gone_does_not_invite_another` in `crates/meta/src/volume/tests/late_changes.rs`, and `test_a_create_whose_reply_was_lost_takes_effect_once` in `testing/regressions/test_write_guarantees.py`.

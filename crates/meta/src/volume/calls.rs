@@ -403,6 +403,8 @@ impl Volume {
         name: &[u8],
         inode: InodeId,
     ) -> Attempt<InodeInfo> {
+        // By the time of a retry the inode may have gone. After `Stale`, the caller would make the entry again.
+        self.tree.inode(inode).map_err(|_| Error::Revoked)?;
         let mut info = self.acquire(context, inode, Want::Name)?;
         // By the time of a retry, the entry may have been renamed.
         info.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);

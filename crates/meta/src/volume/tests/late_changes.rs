@@ -121,3 +121,14 @@ fn the_size_waits_for_an_append_whose_caller_is_gone() {
         assert_eq!(info(rig.answer(stat).unwrap()).attributes.size, 14);
     }
 }
+
+#[test]
+fn the_retry_of_a_create_whose_file_has_gone_does_not_invite_another() {
+    let mut rig = Rig::new();
+    rig.make(ROOT, "job", Kind::File);
+    let sequence = rig.peer(A).sequence;
+    rig.call(B, unlink("job")).unwrap();
+    rig.pass(Duration::from_secs(3));
+    let retry = rig.post_call(A, sequence, vec![], create(ROOT, "job", new_inode(Kind::File)));
+    assert_eq!(rig.answer(retry).unwrap(), Err(Error::Revoked));
+}
