@@ -151,8 +151,6 @@ pub(crate) struct State {
 pub(crate) struct SharedUse {
     pub last_used: Moment,
     pub pages_dropped: Moment,
-    /// Meta has not yet been told to set the modification time.
-    pub overwritten: bool,
     /// Under this epoch, meta keeps appends from being overtaken by overwrites below this offset.
     pub overwritable: Option<(Epoch, u64)>,
     /// A write failed, and may still land.

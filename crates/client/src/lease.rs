@@ -121,7 +121,6 @@ impl Core {
             return self.give_up_ownership(inode, state, then);
         }
         self.publish_ranges(inode, state, 0..u64::MAX)?;
-        self.report_overwrites(inode, state);
         if state.shared.in_doubt {
             // Meta must fence the file, so this release must reach it before any ordinary release.
             let release = state.abandoning_release(inode.id);

@@ -208,7 +208,6 @@ impl Core {
             })?;
         }
         self.publish_ranges(inode, state, 0..u64::MAX)?;
-        self.report_overwrites(inode, state);
         self.await_appends(inode, state)
     }
 

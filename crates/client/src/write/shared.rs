@@ -1,5 +1,5 @@
 //! Write-through to a file that other hosts are using too. The bytes are on their chains before the call returns, and
-//! meta is told only when a hole is filled or the file grows. [Appends](super::appends) and
+//! meta has the file's new times and size. [Appends](super::appends) and
 //! [long writes into holes](super::ranges) take other paths.
 
 use std::ops::Range;
@@ -96,11 +96,7 @@ impl Core {
             }
             return Err(if is_fenced { meta::Error::Recalled.into() } else { error.after_partial_change() });
         }
-        if !extends {
-            state.shared.overwritten = true;
-            return Ok(());
-        }
-        let wrote = Operation::FinishWrite { inode: inode.id, reserved: Some(range.clone()) };
+        let wrote = Operation::FinishWrite { inode: inode.id, reserved: extends.then(|| range.clone()) };
         Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
         if state.mode == LeaseMode::SharedWrite(epoch) {
             state.attributes.size = state.attributes.size.max(range.end);
@@ -136,15 +132,6 @@ impl Core {
                 _ = core.leave_sharing(&inode, &mut state);
             }
         });
-    }
-
-    /// Has meta set the modification time, which overwrites alone do not.
-    pub fn report_overwrites(&self, inode: &Inode, state: &mut Guard<'_>) {
-        if std::mem::take(&mut state.shared.overwritten) {
-            let wrote = Operation::FinishWrite { inode: inode.id, reserved: None };
-            // The bytes are durable even if this call fails.
-            let _ = Guard::unlocked(state, || inode.session.call(wrote));
-        }
     }
 }
 

@@ -482,12 +482,11 @@ pub enum Operation {
         bytes: Range<u64>,
     },
     /// Under [`LeaseMode::SharedWrite`], tells meta that the file has been written, which sets the modification time.
-    /// After plain overwrites it is sent by `fsync`, by `close`, or when the lease is released.
+    /// The `write` returns only after that.
     FinishWrite {
         /// The inode that the operation applies to.
         inode: InodeId,
-        /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them, and the
-        /// `write` returns only after that.
+        /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them.
         #[serde(with = "catena_types::as_pair")]
         reserved: Option<Range<u64>>,
     },
