@@ -1,12 +1,13 @@
-# A scheduled snapshot drops a cut-off host's unsynced writes
+# A scheduled snapshot dropped a cut-off host's writes
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
-**How it showed.** The cluster's only host was cut off for 24 s. Its `fsync` then gave `EIO` and the file was empty, although no other host had asked
-for the file.
+**How it showed.** A cluster's only host was cut off for 24 s. Afterwards its `fsync` gave `EIO` and the file was empty, although no other host had asked for it.
 
-**Cause.** A snapshot recalls the leases of all its files, and meta revokes an expired session's lease at once.
+**Cause.** A scheduled snapshot took every write lease in its tree, as a snapshot that a user asks for does.
 
-**Fix.** Not yet attempted. Let a scheduled snapshot be tried again later while one of its files has an expired writer.
+**Fix.** A scheduled snapshot fails, and is retried, while an expired session may have unsynced writes in the tree. An owner that had synced everything does not hold it up, and still loses its lease.
+
+**Cost.** A host that dies with unsynced writes can stop a tree's schedule for an hour, unless some call uses those files. The schedule's alert fires meanwhile.
 
 **Test.** `test_a_schedule_leaves_a_cut_off_hosts_writes_alone` in `testing/regressions/test_write_guarantees.py`.

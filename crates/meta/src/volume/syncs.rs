@@ -66,14 +66,21 @@ impl Volume {
 
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
     pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
-        let is_unsynced_owner =
-            self.tree.write_epochs[&inode].owned && !self.sync_state(inode).is_owner_synced;
-        if abandoned && (is_unsynced_owner || self.may_have_unreclaimed_appends(inode, client))
-            || self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
-        {
+        if abandoned && self.may_have_unsynced_writes(inode, client) || self.has_range_lease(inode, client) {
             self.record_dropped_writes(inode);
         }
         self.edit_sync_state(inode, |state| state.is_owner_synced = false);
+    }
+
+    /// Whether taking a writer's mode away could drop writes that have returned.
+    pub(super) fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
+        self.tree.write_epochs[&inode].owned && !self.sync_state(inode).is_owner_synced
+            || self.has_range_lease(inode, writer)
+            || self.may_have_unreclaimed_appends(inode, writer)
+    }
+
+    fn has_range_lease(&self, inode: InodeId, client: ClientId) -> bool {
+        self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
     }
 
     pub(super) fn record_dropped_writes(&mut self, inode: InodeId) {

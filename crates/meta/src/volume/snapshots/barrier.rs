@@ -111,6 +111,14 @@ impl Volume {
         result
     }
 
+    /// Whether [`Self::quiesce_members`] would drop unsynced writes of a session that has expired, and may yet return.
+    pub(super) fn has_member_with_expired_writes(&self) -> bool {
+        let mut expired = self.tree.writers.iter().filter(|&&(_, writer)| self.tree.is_expired(writer));
+        expired.any(|&(inode, writer)| {
+            self.is_behind_barrier(inode) && self.may_have_unsynced_writes(inode, writer)
+        })
+    }
+
     /// For the call that has the barrier, in the attempt that ends the call.
     pub(super) fn take_members(&mut self) -> MemberSet {
         std::mem::take(&mut self.barriers.current.as_mut().expect("the call has the barrier").members)

@@ -147,6 +147,10 @@ impl Volume {
         if !Era::has_spare_numbers(self.tree.next_number, inodes) {
             return Err(Error::VolumeFull.into());
         }
+        // Nobody has asked for a scheduled snapshot, so it is tried again later rather than cost a host its writes.
+        if waiter.is_scheduled && self.has_member_with_expired_writes() {
+            return Err(Error::SnapshotTimedOut.into());
+        }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
         self.quiesce_members().and(recalled)?;
