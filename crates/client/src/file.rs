@@ -85,7 +85,7 @@ impl Client {
     fn sync_file(&self, handle: Handle, covers_others: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
-        self.core.sync(inode, state)?;
+        self.core.sync_and_tell_meta(inode, state)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
             sync_at_meta(&self.core, inode, state)

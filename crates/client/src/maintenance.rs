@@ -67,7 +67,7 @@ impl Core {
     fn do_task(self: &Arc<Self>, inode: &Arc<Inode>) {
         let mut state = inode.state.lock();
         let release = match due_task(&state, Moment::now()) {
-            Some(Task::Sync) => self.sync(inode, &mut state).ok().and(None),
+            Some(Task::Sync) => self.sync_and_tell_meta(inode, &mut state).ok().and(None),
             Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
             Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
             Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).ok(),

@@ -197,9 +197,23 @@ impl Core {
     /// Returns once every write that this client has made to the file is durable, or has been recorded as dropped in
     /// the inode's errors.
     pub fn sync(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        self.sync_if(inode, state, Owner::has_changes)
+    }
+
+    /// As [`Self::sync`], but an owner commits even if it has written nothing, so that its loss would leave no error.
+    pub fn sync_and_tell_meta(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        self.sync_if(inode, state, Owner::needs_commit)
+    }
+
+    fn sync_if(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        must_commit: fn(&Owner) -> bool,
+    ) -> Result<()> {
         inode.wait_while(state, State::is_mode_ending)?;
         let lease_generation = state.lease_generation;
-        if state.owner.as_ref().is_some_and(|owner| owner.needs_commit() || owner.is_committing) {
+        if state.owner.as_ref().is_some_and(|owner| must_commit(owner) || owner.is_committing) {
             self.with_drained(inode, state, |state| self.publish_keeping_lease(inode, state))?;
             // A thread that began to give up the file meanwhile may have taken the writes into its own commit.
             inode.wait_while(state, |state| {
