@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::Random;
+use crate::host::Host;
 use crate::relay::Relay;
 
 const RECOVERY: Duration = Duration::from_secs(120);
@@ -33,6 +34,8 @@ pub enum Fault {
     Crash,
     /// A mount's serving process is replaced as for an upgrade, which no call may notice
     Upgrade,
+    /// One more host takes part, or that of `expiry`. It is cut off for a moment, and the callers of its changes are killed
+    Kill,
 }
 
 /// Injects faults into a lab while rounds run.
@@ -40,6 +43,7 @@ pub struct Injector<'a> {
     pub lab: &'a Lab,
     pub relay: &'a Relay,
     pub frail: Node,
+    pub frail_host: Option<&'a Host>,
     /// The `catena` under test.
     pub binary: &'a Path,
     pub random: Random,
@@ -49,7 +53,7 @@ impl Injector<'_> {
     /// Lets the cluster run for a while, has the fault happen once, and ends it.
     pub fn inject(&mut self, fault: Fault) -> Result<()> {
         let plan = self.lab.plan();
-        let is_brief = matches!(fault, Fault::Crash | Fault::Upgrade);
+        let is_brief = matches!(fault, Fault::Crash | Fault::Upgrade | Fault::Kill);
         sleep(self.milliseconds(if is_brief { 50..1000 } else { 1000..4000 }));
         match fault {
             Fault::Reset => Ok(()),
@@ -78,6 +82,21 @@ impl Injector<'_> {
                 self.lab.pause(self.frail)?;
                 sleep(self.milliseconds(10_500..14_000));
                 self.lab.resume(self.frail)
+            }
+            Fault::Kill => {
+                let (towards, delay) = (
+                    if self.random.random() { Kind::Meta } else { Kind::Storage },
+                    self.milliseconds(0..150),
+                );
+                let killer = &self.frail_host.expect("this fault adds a host").killer;
+                std::thread::scope(|scope| {
+                    scope.spawn(|| {
+                        sleep(delay);
+                        std::mem::take(&mut *killer.lock()).raise();
+                    });
+                    self.silence(self.frail, &[towards], 200..500);
+                });
+                Ok(())
             }
             Fault::Crash => self.lab.crash(self.frail),
             Fault::Upgrade => {

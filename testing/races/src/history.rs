@@ -137,7 +137,19 @@ pub struct Call {
     pub time: Range<Duration>,
 }
 
+impl Request {
+    pub fn changes_contents(&self) -> bool {
+        use Request::{Allocate, Append, Punch, Truncate, Write};
+        matches!(self, Write { .. } | Append { .. } | Truncate(_) | Allocate(_) | Punch(_))
+    }
+}
+
 impl Call {
+    /// Whether its host may have been silent past its lease.
+    pub fn may_expire(&self) -> bool {
+        self.is_frail && !self.may_crash
+    }
+
     pub fn errno(&self) -> Option<i32> {
         if let Answer::Failed(errno) = self.answer { Some(errno) } else { None }
     }

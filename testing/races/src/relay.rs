@@ -79,7 +79,11 @@ impl Relay {
         let pairs = Vec::from_iter(others.iter().flat_map(|&other| [(node, other), (other, node)]));
         self.silenced.lock().extend(&pairs);
         sleep(length);
-        self.silenced.lock().retain(|pair| !pairs.contains(pair));
+        // Another fault may be silencing the same pairs.
+        let mut silenced = self.silenced.lock();
+        for pair in pairs {
+            silenced.iter().position(|other| *other == pair).map(|position| silenced.swap_remove(position));
+        }
         self.healed.notify_all();
     }
 

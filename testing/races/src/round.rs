@@ -143,7 +143,9 @@ impl<'a> Racer<'a> {
         }
         let mut inode = self.file.as_ref().map(|file| file.inode());
         let start = self.began.elapsed();
-        let outcome = self.perform(&request, &mut inode);
+        let killer =
+            if request.changes_contents() { self.host.killer.lock().clone() } else { Default::default() };
+        let outcome = killer.guard(|| self.perform(&request, &mut inode));
         self.calls.push(Call {
             time: start..self.began.elapsed(),
             host: self.host.name.clone(),

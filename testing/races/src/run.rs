@@ -108,6 +108,10 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let min_mounts = u16::from(config.has_frail_mount()) + u16::from(needs_sturdy_mount);
     ensure!(config.mounts >= min_mounts, "these faults need {min_mounts} mounts; raise --mounts");
     ensure!(!(config.has(Fault::Pause) && config.has(Fault::Crash)), "pause and crash need a run each");
+    ensure!(
+        !(config.has(Fault::Kill) && config.has_frail_mount()),
+        "kill cannot be combined with pause or crash"
+    );
     catena_lab::isolate()?;
     let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
     let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
@@ -124,7 +128,7 @@ fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
     let kinds_of_lane = match &stage.frail {
-        Some(frail) if frail.may_crash => 2,
+        Some(_) if !config.has(Fault::Expiry) && !config.has(Fault::Pause) => 2,
         Some(_) => 2 + SLOW_LANES,
         None => 1,
     };
@@ -142,9 +146,11 @@ fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
         let binary = binary.to_owned();
-        repeat(&stage, &reporter, move |Stage { lab, relay, .. }| {
+        repeat(&stage, &reporter, move |Stage { lab, relay, frail: frail_host, .. }| {
             let random = Random::seed_from_u64(seeds.next().expect("seeds do not run out"));
-            Injector { lab, relay, frail, binary: &binary, random }.inject(fault).map(|()| News::Fault)
+            Injector { lab, relay, frail, frail_host: frail_host.as_ref(), binary: &binary, random }
+                .inject(fault)
+                .map(|()| News::Fault)
         });
     }
     drop(reporter);
@@ -206,12 +212,24 @@ impl Stage {
             let config = catena_client::Config::new(lab.credentials(Role::Client), plan.managers());
             let config = catena_client::Config { source_ip: Some(source_ip), cache_mib: Some(16), ..config };
             let client = Client::connect(config)?;
-            anyhow::Ok(Host { name, access: Access::Library(client), is_frail, may_crash: false })
+            anyhow::Ok(Host {
+                name,
+                access: Access::Library(client),
+                is_frail,
+                may_crash: false,
+                killer: Default::default(),
+            })
         };
         let mount = |(root, index)| {
             let mapper = Arc::new(Mapper::start()?);
             let access = Access::Mount { root, mapper, sees_callers: lab.plan().mounts_see_callers() };
-            Ok(Host { name: format!("mount-{index}"), access, is_frail: false, may_crash: false })
+            Ok(Host {
+                name: format!("mount-{index}"),
+                access,
+                is_frail: false,
+                may_crash: false,
+                killer: Default::default(),
+            })
         };
         let mut sturdy: Vec<_> = lab.mounts().into_iter().zip(0..).map(mount).collect::<Result<_>>()?;
         let make_frail = |mount| Ok(Host { is_frail: true, may_crash: config.has(Fault::Crash), ..mount });
@@ -222,10 +240,16 @@ impl Stage {
         if let Some(python) = &config.python {
             for name in (0..PYTHON_HOSTS).map(|index| format!("python-{index}")) {
                 let access = Access::Package(Interpreter::start(python, lab, &name)?);
-                sturdy.push(Host { name, access, is_frail: false, may_crash: false });
+                sturdy.push(Host {
+                    name,
+                    access,
+                    is_frail: false,
+                    may_crash: false,
+                    killer: Default::default(),
+                });
             }
         }
-        let expiries = config.faults.contains(&Fault::Expiry);
+        let expiries = config.has(Fault::Expiry) || config.has(Fault::Kill);
         let frail = frail_mount.or_else(|| expiries.then(|| library("frail".into(), frail_address, true)));
         let (next_seed, until) =
             (AtomicU64::new(seed << 32), Instant::now() + Duration::from_secs(config.seconds));

@@ -111,6 +111,8 @@ pub struct Setting {
     is_staggered: bool,
     /// Only one host changes anything, so it can stay the owner.
     has_one_writer: bool,
+    /// Threads take locks, whatever else they do.
+    has_frail_holder: bool,
     /// Roughly where the file ends, which is where calls should meet.
     end: AtomicUsize,
     last_cell: AtomicU32,
@@ -150,6 +152,7 @@ impl Setting {
             has_lulls: random.random_bool(0.01),
             is_staggered: is_slow || random.random_bool(0.2),
             has_one_writer: random.random_bool(0.15),
+            has_frail_holder: is_slow && focus.calls.is_empty() && random.random(),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),
         }
@@ -206,8 +209,10 @@ impl<'a> Script<'a> {
             let is_look = |kind: &Kind| LOOKS.iter().any(|look| look.0 == *kind);
             kinds = setting.kinds.iter().copied().filter(|kind| is_look(kind) != is_first_host).collect();
         }
-        // A host that expires loses its locks, and is not told when.
-        kinds.retain(|&kind| !(host.may_expire() && kind == Kind::Lock));
+        // A frail host makes changes under its locks, and another is ready to take them.
+        if setting.has_frail_holder && (host.is_frail || random.random()) {
+            kinds.push(Kind::Lock);
+        }
         Self { setting, random, kinds, is_frail: host.is_frail, read_up_to: 0 }
     }
 
@@ -247,7 +252,12 @@ impl<'a> Script<'a> {
         let near_end = end.saturating_sub(self.random.random_range(0..8));
         let inside = if self.random.random_bool(0.8) { near_end } else { self.random.random_range(0..=end) };
         let length = self.random.random_range(1..=MAX_WRITE);
-        match *self.kinds.choose(&mut self.random).unwrap_or(&Kind::ReadEnd) {
+        let mut kind = *self.kinds.choose(&mut self.random).unwrap_or(&Kind::ReadEnd);
+        // A frail holder keeps its lock for most of the round.
+        if setting.has_frail_holder && self.is_frail && self.random.random_bool(0.8) {
+            kind = if is_locked { *self.kinds.first().unwrap_or(&kind) } else { Kind::Lock };
+        }
+        match kind {
             Kind::Overwrite => setting.write(inside.saturating_sub(MAX_WRITE), &mut self.random),
             Kind::Extend => {
                 setting.write((end + self.random.random_range(0..4)).saturating_sub(1), &mut self.random)

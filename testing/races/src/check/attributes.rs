@@ -14,6 +14,8 @@ pub struct Attributes {
     tag: Option<u8>,
     /// By thread: whether its lock is exclusive.
     locks: BTreeMap<usize, bool>,
+    /// The same, for hosts whose leases may have run out. Any request may take these locks away.
+    losable_locks: BTreeMap<usize, bool>,
 }
 
 #[derive(Clone)]
@@ -23,9 +25,22 @@ pub enum Step {
     Permissions(u16),
     SetTag(u8),
     Tag(Option<u8>),
-    Lock { thread: usize, exclusive: bool },
-    Refused { exclusive: bool },
-    Unlock { thread: usize },
+    Lock {
+        thread: usize,
+        exclusive: bool,
+        is_losable: bool,
+    },
+    /// A host that may expire was refused, perhaps only after it had been granted the lock and had lost it.
+    LockUnheard {
+        thread: usize,
+        exclusive: bool,
+    },
+    Refused {
+        exclusive: bool,
+    },
+    Unlock {
+        thread: usize,
+    },
 }
 
 impl Model for Attributes {
@@ -39,9 +54,15 @@ impl Model for Attributes {
             Step::SetTag(tag) => self.tag = Some(tag),
             Step::Tag(seen) => return seen == self.tag,
             Step::Lock { exclusive, .. } if conflicts(exclusive) => return false,
-            Step::Lock { thread, exclusive } => _ = self.locks.insert(thread, exclusive),
-            Step::Refused { exclusive } => return conflicts(exclusive),
-            Step::Unlock { thread } => _ = self.locks.remove(&thread),
+            Step::Lock { thread, exclusive, is_losable } => {
+                self.losable_locks.retain(|_, other| !(*other || exclusive));
+                if is_losable { &mut self.losable_locks } else { &mut self.locks }.insert(thread, exclusive);
+            }
+            Step::LockUnheard { thread, exclusive } => _ = self.losable_locks.insert(thread, exclusive),
+            Step::Refused { exclusive } => {
+                return conflicts(exclusive) || self.losable_locks.values().any(|&other| other || exclusive);
+            }
+            Step::Unlock { thread } => _ = self.locks.remove(&thread).or(self.losable_locks.remove(&thread)),
         }
         true
     }
@@ -60,7 +81,12 @@ pub fn step(call: &Call, answer: &Answer) -> Option<Step> {
         (Request::GetTag, &Answer::Tag(tag)) => Step::Tag(Some(tag)),
         (Request::GetTag, Answer::Failed(libc::ENODATA)) => Step::Tag(None),
         (Request::Lock(LockKind::Unlock), Answer::Done) => Step::Unlock { thread },
-        (&Request::Lock(kind), Answer::Done) => Step::Lock { thread, exclusive: kind == LockKind::Write },
+        (&Request::Lock(kind), Answer::Done) => {
+            Step::Lock { thread, exclusive: kind == LockKind::Write, is_losable: call.may_expire() }
+        }
+        (&Request::Lock(kind), Answer::Failed(libc::EAGAIN)) if call.may_expire() => {
+            Step::LockUnheard { thread, exclusive: kind == LockKind::Write }
+        }
         (&Request::Lock(kind), Answer::Failed(libc::EAGAIN)) => {
             Step::Refused { exclusive: kind == LockKind::Write }
         }

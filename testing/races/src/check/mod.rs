@@ -9,6 +9,9 @@
 //! They must still take effect during their calls, so one
 //! that lands late, over another host's write, is caught.
 //!
+//! A frail host may also lose its locks. No change that it makes under a lock may then take effect after another host has
+//! been granted that lock. A change that fails takes effect before its call returns or never, and with `EINTR` never.
+//!
 //! A host that is frail because it crashes is held to more: it keeps its locks, and its calls that change nothing never
 //! fail, except reads of a file whose writes it may have lost. A change that fails there may have taken effect, but only
 //! before the call returned.
@@ -23,7 +26,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use catena_client::RenameMode;
+use catena_client::{LockKind, RenameMode};
 pub use catena_harness::linearizability::Verdict;
 use catena_harness::linearizability::{Event, Model, judge};
 
@@ -92,6 +95,30 @@ fn is_synced(change: &Call, on_file: &[&Call]) -> bool {
     syncs.any(|sync| !later().any(|call| may_clear_error(call) && call.time.start < sync.time.end))
 }
 
+/// For a change under a lock that its host has lost: by when another host had been granted that lock.
+fn lock_passed_on(change: &Call, calls: &[Call]) -> Option<Duration> {
+    if !change.may_expire() || !change.request.changes_contents() {
+        return None;
+    }
+    let granted = calls.iter().filter(|call| call.inode == change.inode && call.errno().is_none());
+    let locks = granted
+        .filter_map(|call| if let Request::Lock(kind) = call.request { Some((call, kind)) } else { None });
+    let own = || locks.clone().filter(|(call, _)| call.thread == change.thread);
+    let (held, kind) =
+        own().rfind(|(call, _)| call.time.start < change.time.start).filter(|it| it.1 != LockKind::Unlock)?;
+    let until = own()
+        .map(|(call, _)| call.time.start)
+        .find(|&start| start > change.time.start)
+        .unwrap_or(Duration::MAX);
+    let conflicts = |other| other != LockKind::Unlock && [kind, other].contains(&LockKind::Write);
+    let rivals = locks.clone().filter(|&(call, other)| call.host != change.host && conflicts(other));
+    rivals
+        .map(|(call, _)| &call.time)
+        .filter(|time| held.time.end < time.start && time.end < until)
+        .map(|time| time.end)
+        .min()
+}
+
 fn writes(call: &Call) -> bool {
     matches!(call.request, Request::Write { .. } | Request::Append { .. } | Request::Punch(_))
 }
@@ -104,7 +131,9 @@ fn survives_a_crash(request: &Request) -> bool {
 
 /// Whether the call could have had its answer in any state at all.
 fn is_possible(call: &Call, calls: &[Call]) -> bool {
-    let Some(errno) = call.errno() else { return true };
+    let Some(errno) = call.errno() else {
+        return lock_passed_on(call, calls).is_none_or(|passed| call.time.start <= passed);
+    };
     match (&call.request, errno) {
         (Request::Sync | Request::Rename(..) | Request::Link(_), libc::EIO)
             if follows_frail_writer(call, calls) =>
@@ -114,6 +143,7 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
         (Request::Read(_), libc::EIO) if call.may_crash => follows_own_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
+        (request, libc::EINTR) => call.may_expire() && request.changes_contents(),
         (Request::Open(_, opening), libc::ENOENT) => !opening.create,
         (Request::Open(_, opening), libc::EEXIST) => opening.exclusive,
         (Request::Find(_) | Request::Unlink(_) | Request::Rename(..) | Request::Link(_), libc::ENOENT) => {
@@ -137,7 +167,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
     let on_file = Vec::from_iter(calls.iter().filter(|call| call.inode == Some(inode)));
     let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file)));
     let steps = |call: &Call| match (&call.request, &call.answer) {
-        _ if call.inode != Some(inode) => Vec::new(),
+        _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
         (&Request::Peek(at), Answer::Cells(cells))
             if cells.is_empty() && call.may_crash && !follows_own_write(call, calls) =>
@@ -150,17 +180,14 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
     events.retain_mut(|event| {
         let call = &calls[event.call];
         if contents::Contents::only_looks(&event.step) {
-            // Until they were lost, their own host could read the writes, and others could see their size.
-            let sees_buffers = call.is_frail || matches!(call.answer, Answer::Status { .. });
+            // Until they were lost, their own host could read the writes.
             let overlaps =
                 |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
-            return !(sees_buffers && doubts.iter().any(overlaps));
+            return !(call.is_frail && doubts.iter().any(overlaps));
         }
         event.is_optional = doubt(call, &on_file).is_some();
-        if call.errno().is_some() && !call.may_crash {
-            event.time.end = Duration::MAX;
-        }
-        true
+        event.time.end = event.time.end.min(lock_passed_on(call, calls).unwrap_or(Duration::MAX));
+        event.time.start <= event.time.end
     });
     contents::place_appends(&mut events);
     events

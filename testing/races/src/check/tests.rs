@@ -66,6 +66,37 @@ fn another_hosts_sync_covers_a_frail_hosts_write_or_fails() {
 }
 
 #[test]
+fn a_change_under_a_lost_lock_may_not_follow_the_next_holders() {
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let lock = |thread, time| call(thread, time, Request::Lock(LockKind::Write), Answer::Done);
+    let history = |time, seen| {
+        [
+            frail(lock(0, 0..1)),
+            frail(write(0, time, 0, 1..2)),
+            lock(1, 3..4),
+            write(1, 6..7, 0, 2..3),
+            read(10..11, seen),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(2..9, &[2])));
+    assert!(!is_explained(SMALL, &history(2..9, &[1])) && !is_explained(SMALL, &history(5..9, &[2])));
+}
+
+#[test]
+fn a_killed_change_takes_effect_during_its_call_and_never_after_eintr() {
+    let history = |errno, first, second| {
+        let killed = Call { is_frail: true, answer: Answer::Failed(errno), ..write(0, 0..1, 0, 1..2) };
+        [killed, read(2..3, first), read(4..5, second)]
+    };
+    assert!(
+        is_explained(SMALL, &history(libc::EIO, &[1], &[1]))
+            && is_explained(SMALL, &history(libc::EINTR, &[], &[]))
+    );
+    assert!(!is_explained(SMALL, &history(libc::EIO, &[], &[1])));
+    assert!(!is_explained(SMALL, &history(libc::EINTR, &[1], &[1])));
+}
+
+#[test]
 fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_may_not_fail() {
     let failed = |time, request| Call {
         is_frail: true,

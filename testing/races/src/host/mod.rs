@@ -8,9 +8,10 @@ use std::io::Result;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use catena_client::{Client, LockKind, RenameMode};
+use catena_client::{Client, Interrupt, LockKind, RenameMode};
 use catena_harness::mapping::Mapper;
 pub use package::Interpreter;
+use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
 use crate::history::{Cell, Opening, Request};
@@ -25,6 +26,8 @@ pub struct Host {
     pub is_frail: bool,
     /// It is a frail mount whose serving process is killed. Its lease never runs out.
     pub may_crash: bool,
+    /// What cuts short the changes that a library host has in progress, as the death of their callers would.
+    pub killer: Mutex<Interrupt>,
 }
 
 /// How a host reaches the cluster.
@@ -35,10 +38,6 @@ pub enum Access {
 }
 
 impl Host {
-    pub fn may_expire(&self) -> bool {
-        self.is_frail && !self.may_crash
-    }
-
     /// A directory in the root, which is made if it is to be `new`.
     pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
         Ok(match &self.access {
