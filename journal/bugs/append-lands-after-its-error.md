@@ -1,12 +1,11 @@
-# An append lands after it gave `EIO`
+# An append landed after it had given `EIO`
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** A synchronous append to a shared file failed because the serving process crashed. Another host saw the old size, and the record
-appeared seconds later. A program that checks before it repeats the append stores it twice.
+**How it showed.** A mount's serving process crashed during a synchronous append to a shared file, which gave `EIO`. The program found that its record was not in the file. Seconds later the record appeared.
 
-**Cause.** The dead session's record stays in meta's backlog, and readers wait only for records that were acknowledged.
+**Cause.** A `stat` or a read waited only for the records whose appends had returned. The dead session's other records stayed in the backlog, and were written later.
 
-**Fix.** Not yet attempted. When a session ends, make readers and its successor wait for all its records.
+**Fix.** When a session ends or expires, meta counts all its records as returned, so later calls wait for them.
 
-**Test.** `test_an_append_does_not_take_effect_after_its_error` in `testing/regressions/test_write_guarantees.py`.
+**Test.** `the_size_waits_for_an_append_whose_caller_is_gone` in `crates/meta/src/volume/tests/late_changes.rs`, and `test_an_append_does_not_take_effect_after_its_error` in `testing/regressions/test_write_guarantees.py`.

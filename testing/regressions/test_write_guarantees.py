@@ -93,7 +93,6 @@ def test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start(la
         writes.result()
 
 
-@known_issue("written-file-shows-no-blocks")
 def test_tar_on_another_host_archives_what_was_written_into_a_hole(lab):
     lab.up()
     for name in ("first", "second", "third"):
@@ -106,7 +105,6 @@ def test_tar_on_another_host_archives_what_was_written_into_a_hole(lab):
         expect(tar.status != 0 or found == data, f"tar succeeded, and archived {summary(found)}")
 
 
-@known_issue("seen-size-disappears")
 def test_a_size_that_another_host_has_seen_outlives_the_writer(lab):
     lab.up()
     here, there = lab.paths("log")
@@ -116,7 +114,6 @@ def test_a_size_that_another_host_has_seen_outlives_the_writer(lab):
     expect(there.stat().st_size == 1000, f"the size has fallen from 1000 to {there.stat().st_size}")
 
 
-@known_issue("seen-size-disappears")
 def test_a_hidden_append_leaves_no_hole_where_another_hosts_record_was_dropped(lab):
     lab.up(hidden_callers=True)
     here, there = lab.paths("log")
@@ -129,7 +126,6 @@ def test_a_hidden_append_leaves_no_hole_where_another_hosts_record_was_dropped(l
     expect(b"\0" not in read_file(there), f"the log is {read_file(there)}")
 
 
-@known_issue("punched-bytes-come-back")
 def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -142,7 +138,6 @@ def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(l
     expect(found == bytes(50_000), f"the hole has {summary(found)}")
 
 
-@known_issue("append-lands-after-its-error", sometimes=True)
 def test_an_append_does_not_take_effect_after_its_error(lab):
     lab.up()
     logs = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_SYNC) for path in lab.paths("log")]
@@ -167,7 +162,6 @@ def stop(lab, mount):
     return lambda: not lab.is_running(mount)
 
 
-@known_issue("write-takes-effect-after-eintr-at-sigterm", sometimes=True)
 def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
     lab.up()
     write_file(lab.path(0, "file"), b"x" * PAGE)
@@ -197,7 +191,6 @@ def test_sigterm_saves_the_stores_to_a_mapping(lab):
     expect(read_file(there) == b"new", f"the file has {read_file(there)}")
 
 
-@known_issue("create-is-applied-twice", sometimes=True)
 def test_a_create_whose_reply_was_lost_takes_effect_once(lab):
     lab.up()
     here, there = lab.paths("jobs")
@@ -217,7 +210,6 @@ def test_a_create_whose_reply_was_lost_takes_effect_once(lab):
     expect(not (was_removed and os.listdir(there)), "the file is back after another host removed it")
 
 
-@known_issue("shared-overwrites-leave-the-times-unchanged")
 def test_an_overwrite_of_a_shared_file_changes_its_times(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
@@ -255,7 +247,6 @@ def test_stat_shows_no_size_inside_a_write_that_spans_two_chunks(lab):
     writes.result()
 
 
-@known_issue("schedule-drops-a-cut-off-hosts-writes")
 def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
     lab.up(mounts=1)
     (tree := lab.path(0, "tree")).mkdir()
