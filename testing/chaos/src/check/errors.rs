@@ -68,7 +68,9 @@ fn reports_any_hosts_loss(history: &History, call: &Call) -> bool {
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
         let syncs = own().filter(|sync| persists(history, sync) && sync.answered() && sync.end < from);
-        let clean_at = syncs.map(|sync| sync.start).max();
+        // What an earlier crash lost cannot be lost again.
+        let crashes = history.timeline.crashes_of(host).filter(|crash| crash.until < from);
+        let clean_at = syncs.map(|sync| sync.start).chain(crashes.map(|crash| crash.from)).max();
         let is_own_sync = |change: &Call| is_sync(history, change) && change.answered() && change.end < from;
         let is_unsynced = |change: &Call| {
             (changes_contents(change) || creates(change))

@@ -43,7 +43,7 @@ fn a_writer_that_is_lost_with_the_leader_may_have_lost_appends() {
 #[test]
 fn a_report_clears_only_the_loss_that_it_saw() {
     let mut rig = Rig::new();
-    let inode = rig.make_written("log", 0);
+    let inode = rig.make_written("log", CHUNK);
     let drop_append_of = |rig: &mut Rig, client| {
         rig.call(client, Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None })
             .unwrap();

@@ -715,6 +715,8 @@ impl Client {
             (Operation::CreateSnapshot { name, .. }, Err(Error::SnapshotTimedOut)) => {
                 self.snapshots.retain(|other| other.as_bytes() != name);
             }
+            // A writer of the file has been lost.
+            (Operation::Rename { .. } | Operation::Link { .. }, Err(Error::DroppedWrites)) => {}
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }
     }
