@@ -272,7 +272,7 @@ impl Core {
                         WriteKind::Offset => Position::At(kernel_offset.offset),
                         WriteKind::Append => Position::AnyEnd,
                         WriteKind::Unknown => {
-                            self.check_size(state, &mut write, kernel_offset)?;
+                            self.check_size(state, write, kernel_offset)?;
                             position
                         }
                         WriteKind::Repeated => {
