@@ -5,7 +5,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catena_types::heartbeat::{ChainInventory, Lineage};
+use catena_types::heartbeat::{ChainInventory, Lineage, VolumeLineages};
 use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload, RangeDigest,
     TargetId, Version,
@@ -15,6 +15,7 @@ use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
 use crate::disk::directory::{
     CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList,
+    VOLUMES_FILE,
 };
 use crate::disk::faults::FaultyDisk;
 use crate::disk::runs::subtract;
@@ -165,6 +166,16 @@ impl Drive {
     /// Durable on return. An error leaves the drive in use.
     pub fn record_lineage(&self, lineage: Lineage) -> std::io::Result<()> {
         self.engine.directory.record_lineage(lineage)
+    }
+
+    /// What was last given to [`Self::record_volumes`], unless it has been damaged since.
+    pub fn volumes(&self) -> VolumeLineages {
+        self.engine.directory.read_sidecar(VOLUMES_FILE).unwrap_or_default()
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_volumes(&self, volumes: &VolumeLineages) -> std::io::Result<()> {
+        self.engine.directory.write_sidecar(VOLUMES_FILE, volumes)
     }
 
     /// What was last given to [`Self::record_format_level`]. The drive may hold the formats of this level.

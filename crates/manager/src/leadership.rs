@@ -91,6 +91,7 @@ impl Leadership {
 
     /// Waits to be elected and loads the records. Returns `None` if this manager was deposed meanwhile.
     async fn campaign(&self, role: &Role) -> anyhow::Result<Option<(Leader, Vec<Record>)>> {
+        role.check_members().await?;
         // A manager that cannot read the records must not take the leadership from one that can.
         check_format(role).await?;
         let leader = role.campaign(&self.address.to_string()).await;

@@ -12,7 +12,7 @@ use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, Handler, Listener, Peer, Role};
 use parking_lot::Mutex;
 
-use crate::leadership::{CHAINS, FORMAT, decode, encode};
+use crate::leadership::{CHAINS, FORMAT, decode, encode, stored_records};
 use crate::planner::{Change, Record, TableRebuild};
 
 /// Every running server sends a heartbeat within this long, even one that the backup does not list.
@@ -69,6 +69,11 @@ pub async fn run(
         count(|record| matches!(record, Record::Server(_))),
         count(|record| matches!(record, Record::Chain(_))),
     ))
+}
+
+/// Reads the format and the records that a backup holds from a store, unless the store has no chain table.
+pub async fn read_store(store: &Store) -> Option<(u8, Vec<Vec<u8>>)> {
+    Some((FORMAT, stored_records(&store.role("manager")).await)).filter(|(_, records)| !records.is_empty())
 }
 
 async fn collect_heartbeats(

@@ -55,6 +55,7 @@ fn heartbeat(index: u8) -> Heartbeat {
         release: Release::this(),
         format_level: FormatLevel::FIRST,
         is_stopping: false,
+        volumes: Default::default(),
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![TargetReport {

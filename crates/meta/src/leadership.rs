@@ -8,10 +8,12 @@ use catena_chunk_client::ChunkClient;
 use catena_monitor::Encoder;
 use catena_store::{Leader, Role};
 use catena_types::Era;
+use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
-use catena_wire::meta::{BackupPage, Error, Meta, Reply, Request, Response};
+use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
 use catena_wire::upgrade::LevelFollower;
-use catena_wire::{Handler, Peer};
+use catena_wire::{Handler, Peer, encoding};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +23,7 @@ use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
 use crate::term::Term;
 use crate::volume::Settings;
+use crate::witnesses::Witnesses;
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +41,8 @@ pub struct Leadership {
     chunks: ChunkClient,
     settings: Settings,
     term: watch::Sender<Option<Arc<Term>>>,
+    /// Where this server's last term ended. It is a witness too.
+    last_position: Mutex<Option<LogPosition>>,
     relay: Relay,
     metrics: Metrics,
 }
@@ -45,7 +50,16 @@ pub struct Leadership {
 impl Leadership {
     pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
         let (term, relay) = (watch::Sender::new(None), Relay::new(settings.volume));
-        Self { address, role, chunks, settings, term, relay, metrics: Metrics::default() }
+        Self {
+            address,
+            role,
+            chunks,
+            settings,
+            term,
+            last_position: Mutex::default(),
+            relay,
+            metrics: Metrics::default(),
+        }
     }
 
     pub fn measure(&self, encoder: &mut Encoder) {
@@ -77,24 +91,48 @@ impl Leadership {
     pub async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
+        let witnesses =
+            lineage_guard.history().await?.begin_term(Lineage { lineage_id, revision: reader.revision() });
+        if self.last_position.lock().is_some_and(|seen| witnesses.is_lacking(seen)) {
+            return self.refuse_store(&leader, &witnesses).await;
+        }
+        let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
         let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
-        let term = Term::new(leader, self.chunks.clone(), self.settings, tree, log);
+        let term = Term::new(leader, self.chunks.clone(), self.settings, tree, log, witnesses);
         self.term.send_replace(Some(term.clone()));
         let _end = OnDrop(|| {
             self.term.send_replace(None);
             term.end();
+            *self.last_position.lock() = Some(term.position());
         });
         term.start_committing(self.metrics.commits.clone())?;
-        collector::start(&term, self.settings.volume)?;
-        tokio::select! {
-            () = term.run() => {}
-            () = self.watch_usage(&term) => {}
-            error = lineage_guard.follow(lineage_id, || term.durable_revision()) => return Err(error),
+        let collect_and_follow = async {
+            term.await_witnesses().await;
+            collector::start(&term, self.settings.volume)?;
+            lineage_guard.follow(lineage_id, || term.durable_revision()).await
+        };
+        let is_contradicted = tokio::select! {
+            () = term.run() => false,
+            () = self.watch_usage(&term) => false,
+            () = term.until_contradicted() => true,
+            outcome = collect_and_follow => outcome.map(|()| true)?,
+        };
+        if is_contradicted {
+            term.end();
+            self.refuse_store(&term.leader, &term.witnesses).await?;
         }
         tracing::warn!(volume, "another server leads the volume now");
         Ok(())
+    }
+
+    /// A witness has seen changes that this leader lacks. If a successor made them, the commit fails, and all is well.
+    /// Otherwise the store is an old copy.
+    async fn refuse_store(&self, leader: &Leader, witnesses: &Witnesses) -> anyhow::Result<()> {
+        let mut history = witnesses.history.clone();
+        history.is_old_copy = true;
+        history.save(leader).await.map_or(Ok(()), |()| Err(self.lineage_guard().old_copy()))
     }
 
     /// Loads the volume before it campaigns, so that a standby that is ready wins over one that is not.
@@ -104,6 +142,7 @@ impl Leadership {
         lineage_guard: &LineageGuard<'_>,
     ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
         let (mut reader, began) = (Reader::default(), Instant::now());
+        self.role.check_members().await?;
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
         let lineage_id = lineage_guard.check(&mut reader).await?;
@@ -210,16 +249,38 @@ impl Handler<Meta> for Leadership {
             let _ = timeout(ELECTION_WAIT, self.term.subscribe().wait_for(Option::is_some)).await;
         }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
+        let (request, is_witness) = match request {
+            Request::JoinAsWitness { seen: Some(seen), .. } if term.witnesses.is_lacking(seen) => {
+                // A client that may not change the volume may not stop it either. It only gets no session.
+                if peer.scope.may_write(self.settings.volume) {
+                    term.contradict();
+                }
+                return Err(Error::NotLeader);
+            }
+            Request::JoinAsWitness { join, .. } => (Request::Join(join), true),
+            Request::CallAsWitness(call) => (Request::Call(call), true),
+            request => (request, false),
+        };
+        if !matches!(request, Request::Join(_) | Request::Poll(_)) {
+            term.await_witnesses().await;
+        }
         let _timer = self.metrics.time(&request);
         let response = match request {
             Request::Backup { from } => self.back_up(&term, from).await,
-            Request::Relay { route, write } => self.relay.pass_on(term, &peer.scope, route, write).await,
+            Request::Relay { route, write } => {
+                self.relay.pass_on(term.clone(), &peer.scope, route, write).await
+            }
             Request::RelayRead { chain, chunk, range } => {
-                self.relay.read(term, &peer.scope, chain, chunk, range).await
+                self.relay.read(term.clone(), &peer.scope, chain, chunk, range).await
             }
             request => term.request(peer.scope, request).await,
         };
         self.metrics.answered(&response);
-        response
+        match response {
+            Ok(reply) if is_witness => {
+                Ok(Reply::Positioned { position: term.position(), reply: encoding::encode(&reply).into() })
+            }
+            response => response,
+        }
     }
 }

@@ -6,7 +6,8 @@
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
 //! - `leadership` follows the log as a standby and runs for election; `term` drives a volume with the store,
 //!   the clock and the network.
-//! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
+//! - `lineage` and `witnesses` make sure that the store is the volume's own and up to date, and `restore` fills a new
+//!   one from a backup.
 //! - `check` verifies a running cluster's metadata and chunks, for `catena fsck`.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
@@ -22,6 +23,7 @@ pub mod restore;
 mod term;
 mod tree;
 mod volume;
+mod witnesses;
 mod worker;
 
 use std::net::{IpAddr, SocketAddr};

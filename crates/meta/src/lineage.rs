@@ -2,7 +2,8 @@
 //! it.
 //!
 //! A leader on an empty, wrong or old store would hand out inode numbers that are in use, and its sweep would
-//! delete every chunk that its store does not name. So the manager keeps each volume's [`Lineage`].
+//! delete every chunk that its store does not name. So the manager and the drives keep each volume's
+//! [`Lineage`]. Running clients [know of later changes](crate::witnesses).
 //!
 //! Invariants:
 //! - The lineage ID is in the store before the manager records it, and the manager records it before the log
@@ -20,13 +21,14 @@ use catena_wire::meta::VolumeId;
 use tokio::time::sleep;
 
 use crate::log::Reader;
+use crate::witnesses::History;
 
 const LINEAGE_ID_KEY: &[u8] = b"founding";
 const UNKNOWN_ANSWER: &str =
     "the manager gave an answer that this server does not know; run the same version on both";
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A copy of the store that is no older than this may not be detected as an old copy.
+/// The drives take up to a second more. Only a running client can show that a store has lost later changes.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Compares a volume's store with the lineage that the manager has recorded for it.
@@ -58,9 +60,15 @@ impl LineageGuard<'_> {
         match self.lineage_id().await? {
             None => Err(self.refusal("is empty")),
             Some(lineage_id) if lineage_id != known.lineage_id => Err(self.refusal("is another cluster's")),
-            Some(_) if reader.revision() < known.revision => Err(self.refusal("is an old copy")),
-            lineage_id => Ok(lineage_id),
+            Some(_) if reader.revision() < known.revision => Err(self.old_copy()),
+            lineage_id => self.history().await.map(|_| lineage_id),
         }
+    }
+
+    /// Fails if an earlier leader has found the store to be an old copy.
+    pub async fn history(&self) -> anyhow::Result<History> {
+        let history = History::load(self.role).await?;
+        if history.is_old_copy { Err(self.old_copy()) } else { Ok(history) }
     }
 
     pub async fn known(&self) -> anyhow::Result<Option<Lineage>> {
@@ -91,29 +99,29 @@ impl LineageGuard<'_> {
     pub async fn establish(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
         let lineage_id = self.lineage_id().await?.unwrap_or_else(rand::random);
         let Ok(()) = write_lineage_id(leader, lineage_id).await else { return Ok(None) };
-        self.record(Lineage { lineage_id, revision }).await.map(|()| Some(lineage_id))
+        self.record(Lineage { lineage_id, revision }).await.map(|_| Some(lineage_id))
     }
 
-    /// Keeps the manager up to date. It returns only if the manager rejects the store.
-    pub async fn follow(&self, lineage_id: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
-        loop {
-            if let Err(error) = self.record(Lineage { lineage_id, revision: durable_revision() }).await {
-                return error;
-            }
+    /// Keeps the manager up to date. It returns if the manager knows of a revision that this leader lacks, and fails if
+    /// the manager rejects the store.
+    pub async fn follow(&self, lineage_id: u64, durable_revision: impl Fn() -> u64) -> anyhow::Result<()> {
+        while self.record(Lineage { lineage_id, revision: durable_revision() }).await? <= durable_revision() {
             sleep(RECORD_INTERVAL).await;
         }
+        Ok(())
     }
 
-    pub async fn record(&self, lineage: Lineage) -> anyhow::Result<()> {
+    /// Returns the latest revision that the manager knows of.
+    pub async fn record(&self, lineage: Lineage) -> anyhow::Result<u64> {
         match self.ask(&Request::RecordVolume(self.volume.0.into(), lineage)).await? {
             Response::Refused(reason) => bail!("the manager refuses this server: {reason}"),
-            _ => Ok(()),
+            Response::Volume(Some(later)) => Ok(later.revision),
+            _ => Ok(lineage.revision),
         }
     }
 
     pub async fn lineage_id(&self) -> anyhow::Result<Option<u64>> {
-        let stored = self.role.get(LINEAGE_ID_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
-        Ok(stored.transpose().context("the volume's lineage ID is damaged")?.map(u64::from_be_bytes))
+        read_lineage_id(self.role).await
     }
 
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
@@ -128,13 +136,23 @@ impl LineageGuard<'_> {
         }
     }
 
+    pub fn old_copy(&self) -> anyhow::Error {
+        self.refusal("is an old copy")
+    }
+
     fn refusal(&self, flaw: &str) -> anyhow::Error {
         anyhow::anyhow!(
             "volume {} exists, but this server's store {flaw}. Serving from it would destroy the files that it \
-             lacks, so nothing has been touched. Start the server with the --store that the volume last used. If that is lost, see 'catena restore'",
+             lacks, so nothing has been touched. Start the server with the --store that the volume last used. If \
+             that is lost, see 'catena restore', and 'When a store is refused' in operations.md",
             self.volume.0
         )
     }
+}
+
+pub async fn read_lineage_id(role: &Role) -> anyhow::Result<Option<u64>> {
+    let stored = role.get(LINEAGE_ID_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
+    Ok(stored.transpose().context("the volume's lineage ID is damaged")?.map(u64::from_be_bytes))
 }
 
 pub async fn write_lineage_id(leader: &Leader, lineage_id: u64) -> Result<(), Deposed> {

@@ -15,15 +15,16 @@ use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
-use catena_wire::meta::{Error, Request, Response, Timestamp};
+use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp};
 use catena_wire::{Scope, runtime};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::log::Writer;
 use crate::tree::Tree;
 use crate::volume::{Job, Output, Settings, TICK, Ticket, Time, Volume};
+use crate::witnesses::{WITNESS_WAIT, Witnesses};
 use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
@@ -40,6 +41,11 @@ pub struct Term {
     changed: Condvar,
     ended: AtomicBool,
     durable_revision: AtomicU64,
+    pub witnesses: Witnesses,
+    began: Moment,
+    awaits_witnesses: AtomicBool,
+    /// A witness has seen changes that this leader lacks.
+    contradicted: Notify,
 }
 
 struct State {
@@ -77,7 +83,9 @@ impl Term {
         settings: Settings,
         tree: Tree,
         log: Writer,
+        witnesses: Witnesses,
     ) -> Arc<Self> {
+        let awaits_witnesses = AtomicBool::new(!leader.saw_predecessor());
         let durable_revision = log.revision().into();
         let volume = Volume::new(settings, leader.term(), tree, log, now());
         let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
@@ -89,6 +97,10 @@ impl Term {
             changed: Condvar::new(),
             ended: AtomicBool::new(false),
             durable_revision,
+            witnesses,
+            began: Moment::now(),
+            awaits_witnesses,
+            contradicted: Notify::new(),
         })
     }
 
@@ -98,6 +110,33 @@ impl Term {
 
     pub fn durable_revision(&self) -> u64 {
         self.durable_revision.load(Ordering::Relaxed)
+    }
+
+    pub fn position(&self) -> LogPosition {
+        self.witnesses.position(self.durable_revision())
+    }
+
+    /// If the store may have been restarted, waits until the running clients have joined, and so have checked it.
+    pub async fn await_witnesses(self: &Arc<Self>) {
+        while self.awaits_witnesses.load(Ordering::Relaxed) {
+            if Moment::now() - self.began >= WITNESS_WAIT
+                || !self.with_volume(|volume| volume.awaits_claims())
+            {
+                self.awaits_witnesses.store(false, Ordering::Relaxed);
+            } else {
+                sleep(TICK).await;
+            }
+        }
+    }
+
+    /// Stops serving at once, because a witness has seen changes that this leader lacks.
+    pub fn contradict(&self) {
+        self.end();
+        self.contradicted.notify_one();
+    }
+
+    pub async fn until_contradicted(&self) {
+        self.contradicted.notified().await;
     }
 
     /// The thread ends with the term.

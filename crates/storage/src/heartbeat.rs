@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport, TargetReport};
+use catena_types::heartbeat::{
+    Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport, TargetReport, VolumeLineages,
+};
 use catena_types::{FormatLevel, Moment, Release, ReleaseTooOld};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::{HedgedCaller, LeaderClient, check_in_with_metas, lane_bytes_moved, runtime};
@@ -112,6 +114,7 @@ impl<'a> HeartbeatState<'a> {
             release: Release::this(),
             format_level: FormatLevel::FIRST,
             is_stopping: false,
+            volumes: VolumeLineages::default(),
             network: NetworkReport::default(),
             probes: Vec::new(),
         };
@@ -139,6 +142,8 @@ impl<'a> HeartbeatState<'a> {
         heartbeat.unusable = server.bays.unusable();
         let levels = targets.iter().map(|(_, target)| target.lineage_guard.format_level());
         heartbeat.format_level = levels.max().unwrap_or_default();
+        heartbeat.volumes = VolumeLineages::default();
+        targets.iter().for_each(|(_, target)| target.lineage_guard.report_volumes(&mut heartbeat.volumes));
         heartbeat.network = NetworkReport {
             moved_bytes: lane_bytes_moved(),
             late: server.peers.late(),

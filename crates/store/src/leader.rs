@@ -48,6 +48,7 @@ pub struct Leader {
     state_sender: watch::Sender<LeaderState>,
     committer: Arc<Mutex<Committer>>,
     pub(crate) outbid: Arc<AtomicBool>,
+    pub(crate) saw_predecessor: bool,
 }
 
 impl Leader {
@@ -64,6 +65,7 @@ impl Leader {
             state_sender,
             committer: Arc::new(Mutex::new(committer)),
             outbid: Arc::default(),
+            saw_predecessor: false,
         }
     }
 
@@ -90,6 +92,12 @@ impl Leader {
     /// No earlier leader timed a lease from later than this.
     pub fn inherited_anchor(&self) -> Moment {
         self.inherited_anchor
+    }
+
+    /// Whether this process saw an earlier leader write while it stood by. If not, the store may have been restarted or
+    /// replaced since that leader last used it.
+    pub fn saw_predecessor(&self) -> bool {
+        self.saw_predecessor
     }
 
     /// Whether this leader is about to [hand over](crate::handover) to a standby that more users reach. Meanwhile a

@@ -90,6 +90,15 @@ impl Store {
 pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
 
 impl Role {
+    /// Call this before the first campaign. After all of etcd has restarted, it waits until every member has returned,
+    /// and fails if one has writes that the others have lost. Once it has succeeded, it returns at once.
+    pub async fn check_members(&self) -> anyhow::Result<()> {
+        match &self.0 {
+            Backend::Etcd(role) => role.check_members().await,
+            Backend::Embedded(_) => Ok(()),
+        }
+    }
+
     /// Stands by until this process leads, and returns a leader that was valid a moment ago. Every earlier leader's
     /// validity has ended by then. Other standbys learn `address`.
     pub async fn campaign(&self, address: &str) -> Leader {

@@ -56,6 +56,9 @@ pub struct Heartbeat {
     pub format_level: FormatLevel,
     /// The server has been told to stop, and asks to be taken out of its chains first.
     pub is_stopping: bool,
+    /// The latest lineage of each volume that any of its drives has recorded.
+    #[serde(default)]
+    pub volumes: VolumeLineages,
 }
 
 /// A server's bulk traffic, from which the manager detects slow or lossy links.
@@ -168,6 +171,26 @@ pub struct Lineage {
     pub lineage_id: u64,
     /// Counts durable changes.
     pub revision: u64,
+}
+
+/// The latest known lineage of each volume, in the order of their numbers. Drives store this type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeLineages(pub Vec<(u32, Lineage)>);
+
+impl VolumeLineages {
+    /// Keeps the later of the two lineages of each volume. Returns whether anything has changed.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let mut has_changed = false;
+        for &(volume, lineage) in &other.0 {
+            match self.0.binary_search_by_key(&volume, |&(volume, _)| volume) {
+                Ok(position) if self.0[position].1.revision >= lineage.revision => continue,
+                Ok(position) => self.0[position].1 = lineage,
+                Err(position) => self.0.insert(position, (volume, lineage)),
+            }
+            has_changed = true;
+        }
+        has_changed
+    }
 }
 
 /// What a probe moves its [`PROBE_BYTES`] through.
@@ -333,4 +356,7 @@ pub struct Grant {
     /// For each of the server's [`TargetReport::lost_chains`], the drives besides its members that have a copy of it.
     #[serde(default)]
     pub other_copies: Vec<(ChainId, Member)>,
+    /// The lineage of each volume, for the drives to record.
+    #[serde(default)]
+    pub volumes: VolumeLineages,
 }

@@ -75,10 +75,11 @@ pub enum Request {
     /// An operator's command. Admins only. Answered by `Done` once the command is durable, by `NotYet` or by `Refused`.
     Admin(Admin),
     /// Asks for the lineage last recorded for this volume's log. Answered by `Volume`, or by `NotYet` until the cluster
-    /// has formed.
+    /// has formed and its drives have reported.
     Volume(u32),
     /// Records the lineage of a volume's log. Servers and admins only. Answered by `Done` once it is durable, by
-    /// `NotYet`, or by `Refused` if the volume was created in another store, or has been restored into one.
+    /// `NotYet`, or by `Refused` if the volume was created in another store, or has been restored into one. Answered by
+    /// `Volume` if the manager knows of a later revision.
     RecordVolume(u32, Lineage),
     /// Asks for the current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stalled on them. Unlike
     /// `Table`, it does not queue behind other clients' requests. Answered by `Chains`.

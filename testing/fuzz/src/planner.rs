@@ -71,6 +71,7 @@ fn server(number: usize) -> Heartbeat {
         release: Release::this(),
         format_level: FormatLevel::FIRST,
         is_stopping: false,
+        volumes: Default::default(),
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![target],

@@ -1,4 +1,5 @@
-//! `catena backup`: copies a running cluster's metadata into one file, by asking its leaders.
+//! `catena backup`: copies a running cluster's metadata into one file, by asking its leaders. It can also copy
+//! a store that the servers refuse, which is then the latest backup that there is.
 
 mod file;
 pub mod restore;
@@ -7,8 +8,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use catena_wire::manager;
-use catena_wire::meta::{BackupPage, Reply, Request};
+use catena_store::{Location, Store};
+use catena_wire::meta::{BackupPage, Reply, Request, VolumeId};
+use catena_wire::{manager, runtime};
 use serde_json::json;
 
 pub use self::file::Part;
@@ -27,27 +29,72 @@ pub struct Options {
     /// The file to write, outside the cluster. An existing file is replaced only once the backup is complete
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
+    /// Read this store, which the servers refuse as an old copy, and not the running cluster
+    #[arg(long, value_name = "URL")]
+    from_store: Option<Location>,
+    /// With --from-store, the volumes to copy [default: 0]
+    #[arg(long, value_name = "N,...", value_delimiter = ',', requires = "from_store")]
+    volumes: Option<Vec<u16>>,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let cluster = options.address.connect()?;
     let cannot_write = || format!("cannot write {}", options.to.display());
     let mut file = Writer::create(&options.to).with_context(cannot_write)?;
     let step = Step::begin("Backing up");
-    let (table, volumes) = read_table(&cluster)?;
-    file.add(&table).with_context(cannot_write)?;
-    for &volume in &volumes {
-        step.report(format!("volume {volume}"));
-        read_log(&cluster, volume, |page| file.add(&Part::Volume(volume, page)))
-            .with_context(|| format!("cannot copy volume {volume}"))?;
-    }
+    let mut has_table = false;
+    let mut add = |part: Part| {
+        has_table |= matches!(part, Part::Table(..));
+        file.add(&part).with_context(cannot_write)
+    };
+    let volumes = match &options.from_store {
+        Some(store) => {
+            runtime().block_on(copy_store(store, options.volumes.as_deref().unwrap_or(&[0]), add))?
+        }
+        None => copy_cluster(&options.address.connect()?, &step, &mut add)?,
+    };
     let size = file.finish().with_context(cannot_write)?;
     step.end();
     let (count, to) = (plural(volumes.len() as u64, "volume"), options.to.display());
-    let text = format!("Wrote the chain table and {count} to {to}: {}.", bytes(size));
+    let text = format!(
+        "Wrote {}{count} to {to}: {}.",
+        if has_table { "the chain table and " } else { "" },
+        bytes(size)
+    );
     options.output.report(&json!({ "volumes": volumes, "bytes": size }), text)
+}
+
+/// Returns the numbers of the volumes.
+fn copy_cluster(cluster: &Cluster, step: &Step, mut add: impl FnMut(Part) -> Result<()>) -> Result<Vec<u32>> {
+    let (table, volumes) = read_table(cluster)?;
+    add(table)?;
+    for &volume in &volumes {
+        step.report(format!("volume {volume}"));
+        read_log(cluster, volume, |page| add(Part::Volume(volume, page)))
+            .with_context(|| format!("cannot copy volume {volume}"))?;
+    }
+    Ok(volumes)
+}
+
+/// Copies the chain table too, if the store has it.
+async fn copy_store(
+    location: &Location,
+    volumes: &[u16],
+    mut add: impl FnMut(Part) -> Result<()>,
+) -> Result<Vec<u32>> {
+    let store = Store::open(location, None)?;
+    if let Some((format, records)) = catena_manager::restore::read_store(&store).await {
+        add(Part::Table(format, records))?;
+    }
+    for &volume in volumes {
+        catena_meta::restore::read_store(&store, VolumeId(volume), |page| {
+            add(Part::Volume(volume.into(), page))
+        })
+        .await
+        .with_context(|| format!("cannot copy volume {volume}"))?;
+    }
+    Ok(volumes.iter().map(|&volume| volume.into()).collect())
 }
 
 /// Returns the manager's records, and the numbers of all volumes in order.

@@ -36,8 +36,11 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
         /// The backup
-        #[arg(long, value_name = "FILE")]
-        from: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "empty")]
+        from: Option<PathBuf>,
+        /// Start the volume again with no files, if it is in no backup
+        #[arg(long, conflicts_with = "from")]
+        empty: bool,
         /// The store that its meta servers will use
         #[arg(long, value_name = "URL")]
         store: Location,
@@ -64,7 +67,9 @@ pub struct Subject {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Table { from, credentials, config, output } => table(&from, &credentials, &config, output),
-        Command::Volume { subject, from, store, replace } => volume(&subject, &from, &store, replace),
+        Command::Volume { subject, from, store, replace, .. } => {
+            volume(&subject, from.as_deref(), &store, replace)
+        }
         Command::Finish(subject) => finish(&subject),
     }
 }
@@ -93,15 +98,11 @@ fn table(
     output.report(&facts, format!("Restored a table of {chains} on {servers}. Start the managers."))
 }
 
-fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Result<()> {
+fn volume(subject: &Subject, from: Option<&Path>, store: &Location, replace: bool) -> Result<()> {
     let (cluster, number) = (subject.address.connect()?, subject.volume);
     cluster.status().context("restoring a volume needs a running manager")?;
     let step = Step::begin(format!("Restoring volume {number}"));
-    let mut image = Image::default();
-    file::read(from, |part| match part {
-        Part::Volume(volume, page) if volume == u32::from(number) => image.add(&page),
-        _ => Ok(()),
-    })?;
+    let image = from.map_or_else(|| Ok(Image::empty()), |from| read_image(from, number))?;
     let chunks = ChunkClient::new(&cluster.endpoint, &subject.address.resolve()?.1);
     let Restored { files, damaged } = runtime().block_on(async {
         image.restore(VolumeId(number), &Store::open(store, None)?, &chunks, replace).await
@@ -119,6 +120,15 @@ fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Re
         damaged.len()
     );
     Ok(())
+}
+
+fn read_image(from: &Path, number: u16) -> Result<Image> {
+    let mut image = Image::default();
+    file::read(from, |part| match part {
+        Part::Volume(volume, page) if volume == u32::from(number) => image.add(&page),
+        _ => Ok(()),
+    })?;
+    Ok(image)
 }
 
 fn finish(subject: &Subject) -> Result<()> {

@@ -204,6 +204,7 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         release: Release::this(),
         format_level: FormatLevel::FIRST,
         is_stopping: false,
+        volumes: Default::default(),
         network: Default::default(),
         probes: Vec::new(),
         targets: Vec::new(),

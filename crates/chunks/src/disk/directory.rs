@@ -34,8 +34,10 @@ pub const LABEL_FILE: &str = "label";
 pub const SCRUB_FILE: &str = "scrub";
 pub const LOST_FILE: &str = "lost";
 pub const FORMAT_LEVEL_FILE: &str = "format-level";
+pub const VOLUMES_FILE: &str = "volumes";
 /// Small checksummed files beside the log and the index, each of which is replaced whole.
-const SIDECAR_FILES: [&str; 5] = [CHAINS_FILE, LOST_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE];
+const SIDECAR_FILES: [&str; 6] =
+    [CHAINS_FILE, LOST_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE, VOLUMES_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.

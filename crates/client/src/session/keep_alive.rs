@@ -187,7 +187,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 predecessors: self.session.identity.lock().predecessors.clone(),
                 newest_level: FormatLevel::NEWEST,
             };
-            let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_TIMEOUT)? else {
+            let Reply::Joined(joined) = self.send_join(join)? else {
                 return Err(meta::Error::Invalid);
             };
             lost.extend(joined.lost);
@@ -211,6 +211,12 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             self.holder.handle_notice(&self.session, notice);
         }
         Ok(Step::Poll(joined))
+    }
+
+    fn send_join(&self, join: Join) -> meta::Response {
+        let seen = *self.session.seen.lock();
+        let request = Request::JoinAsWitness { join, seen };
+        self.send(&request, JOIN_TIMEOUT).and_then(|reply| self.session.witness(reply))
     }
 
     fn send(&self, request: &Request, limit: Duration) -> meta::Response {

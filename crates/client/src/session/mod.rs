@@ -17,8 +17,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_types::{ClientId, Moment};
-use catena_wire::meta::{self, Call, Meta, Operation, Release, Reply, Request, Serial, VolumeId};
-use catena_wire::{Caller, runtime};
+use catena_wire::meta::{
+    self, Call, LogPosition, Meta, Operation, Release, Reply, Request, Serial, VolumeId,
+};
+use catena_wire::{Caller, encoding, runtime};
 pub(crate) use identity::Identity;
 pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
 use parking_lot::Mutex;
@@ -50,6 +52,8 @@ pub(crate) struct Session {
     /// The most idle inodes that the leader wants this client to hold.
     max_holds: AtomicU32,
     calls: Arc<Mutex<Calls>>,
+    /// The latest position in any reply. Each join carries it, so that a leader on an old copy of the store stops.
+    seen: Mutex<Option<LogPosition>>,
     /// Locked after an inode's state, never before.
     pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
 }
@@ -99,6 +103,7 @@ impl Session {
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
+            seen: Mutex::default(),
             views: Default::default(),
         }
     }
@@ -242,6 +247,14 @@ impl Session {
         attempt(&joined, request, &mut links, false).await.ok()?
     }
 
+    /// Remembers the position in a reply that has one, and returns the rest.
+    fn witness(&self, reply: Reply) -> meta::Response {
+        let Reply::Positioned { position, reply } = reply else { return Ok(reply) };
+        let mut seen = self.seen.lock();
+        *seen = seen.filter(|seen| seen.lineage.revision > position.lineage.revision).or(Some(position));
+        encoding::decode(&reply).map_err(|_| meta::Error::Invalid)
+    }
+
     pub fn ticket(&self) -> Ticket {
         let mut calls = self.calls.lock();
         calls.latest += 1;
@@ -275,7 +288,9 @@ impl Session {
             in_doubt = !changes_nothing;
             call.withdraw |= withdrawn_for.is_some();
             let interruptible = may_interrupt && !call.withdraw;
-            match attempt(&joined, &Request::Call(call.clone()), &mut links, interruptible).await {
+            let outcome =
+                attempt(&joined, &Request::CallAsWitness(call.clone()), &mut links, interruptible).await;
+            match outcome.map(|response| Some(response?.and_then(|reply| self.witness(reply)))) {
                 Err(error) if in_doubt && error.is_errno(Errno::INTR) => withdrawn_for = Some(error),
                 Err(error) => return Err(error),
                 Ok(Some(Err(meta::Error::Withdrawn))) => {
@@ -387,7 +402,7 @@ async fn attempt(
 
 /// Larger appends pause for longer, so that resending them to a busy leader does not saturate the network.
 fn retry_pause(request: &Request) -> Duration {
-    let Request::Call(call) = request else { return RETRY_PAUSE };
+    let Request::CallAsWitness(call) = request else { return RETRY_PAUSE };
     RETRY_PAUSE * (1 + call.operation.record().map_or(0, |record| record.len() / RETRY_PAUSE_BYTES)) as u32
 }
 

@@ -159,6 +159,7 @@ impl Planner {
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
             format_level: self.upgrade.level,
             other_copies: self.other_copies(heartbeat),
+            volumes: self.lineages.committed_volumes(),
         }
     }
 

@@ -3,12 +3,15 @@
 //! A manager on such a store would create chains over drives that hold data, or give a chain to a drive that
 //! left it long ago, and would then order the current copies discarded. So every drive remembers the
 //! [`Lineage`] of the chain table, and a planner that sees a later lineage than its own stops permanently.
-//! The manager likewise remembers each volume's lineage, which meta servers use to check their own stores.
+//!
+//! The manager likewise remembers each volume's lineage, which meta servers use to check their own stores. That record
+//! is often in the same etcd as the volume, and goes back in time with it. So the drives remember the volumes' lineages
+//! too, and a planner takes the later of its own and theirs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport};
-use catena_types::{ChainId, Era};
+use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport, VolumeLineages};
+use catena_types::{ChainId, Era, Moment, TargetId};
 use catena_wire::manager::Response;
 
 use super::record::{Key, Record};
@@ -20,8 +23,20 @@ pub(super) struct Lineages {
     pub volumes: BTreeMap<u32, Lineage>,
     /// The latest lineage of each volume that was reported in this term, whether committed or not.
     noted: BTreeMap<u32, Lineage>,
+    /// The drives that have reported in this term, and whether each has worked in it.
+    reported: BTreeMap<TargetId, bool>,
+    /// When the drives' reports first became enough to check a volume against, but for those still on their way.
+    witnessed_at: Option<Moment>,
+    /// The servers that have reported a working drive, until `witnessed_at` is set.
+    servers: BTreeSet<String>,
     wanted_era: Era,
     wrong_store: Option<String>,
+}
+
+impl Lineages {
+    pub fn committed_volumes(&self) -> VolumeLineages {
+        VolumeLineages(self.volumes.iter().map(|(&volume, &lineage)| (volume, lineage)).collect())
+    }
 }
 
 impl Planner {
@@ -35,11 +50,25 @@ impl Planner {
         self.lineages.wrong_store.get_or_insert(reason).clone()
     }
 
-    /// The recorded lineage of a volume. Answers `NotYet` until there are chains, because only then have the
-    /// drives validated this store. Otherwise a meta server whose store was lost together with the manager's
-    /// would create its volume again, empty.
+    /// The latest lineage of a volume that this store or any drive has. Answers `NotYet` until there are chains and
+    /// their drives have reported. Otherwise a meta server whose store was lost or rolled back together with the
+    /// manager's would serve from it.
     pub fn recall_volume(&self, volume: u32) -> Response {
-        if self.table.revision() == 0 { Response::NotYet } else { Response::Volume(self.volume(volume)) }
+        if self.table.revision() > 0 && self.has_heard_the_drives() {
+            Response::Volume(self.latest_volume(volume))
+        } else {
+            Response::NotYet
+        }
+    }
+
+    /// Every member of a chain was up when the table last changed, and has had each grant since. So one member is enough,
+    /// and the others are awaited only for as long as a running server needs to be heard.
+    fn has_heard_the_drives(&self) -> bool {
+        let mut members = self.fleet.targets.iter().filter(|(_, target)| target.usage.memberships > 0);
+        self.lineages.witnessed_at.is_some_and(|since| {
+            self.now - since >= self.settings.lease
+                || members.all(|(id, _)| self.lineages.reported.get(id) == Some(&true))
+        })
     }
 
     /// The numbers of all volumes that have a recorded lineage.
@@ -72,7 +101,12 @@ impl Planner {
         self.lineages.volumes.get(&volume).copied()
     }
 
-    /// Answers `NotYet` until the lineage has been committed, and then `Done`; or `Refused`.
+    fn latest_volume(&self, volume: u32) -> Option<Lineage> {
+        self.lineages.noted.get(&volume).copied().or(self.volume(volume))
+    }
+
+    /// Answers `NotYet` until the lineage has been committed, and then `Done`; or `Refused`. If a later lineage is
+    /// known, it answers with that.
     pub fn record_volume(&mut self, volume: u32, lineage: Lineage) -> Response {
         let durable = self.volume(volume);
         let noted = self.lineages.noted.entry(volume).or_insert(durable.unwrap_or(lineage));
@@ -82,7 +116,10 @@ impl Planner {
         if Era::of_revision(lineage.revision) < Era::of_revision(noted.revision) {
             return Response::Refused(format!("volume {volume} has been restored into another store"));
         }
-        noted.revision = noted.revision.max(lineage.revision);
+        if noted.revision > lineage.revision {
+            return Response::Volume(Some(*noted));
+        }
+        noted.revision = lineage.revision;
         let is_durable = durable.is_some_and(|durable| durable.revision >= lineage.revision);
         if is_durable { Response::Done } else { Response::NotYet }
     }
@@ -112,21 +149,49 @@ impl Planner {
         let is_foreign = |report: &&TargetReport| {
             report.lineage.is_some_and(|lineage| lineage.lineage_id != self.lineages.lineage_id)
         };
-        heartbeat.targets.iter().find(is_foreign).map_or(Ok(()), |report| {
-            Err(format!(
+        if let Some(report) = heartbeat.targets.iter().find(is_foreign) {
+            return Err(format!(
                 "drive {} of {} holds data under another chain table. Either the manager was started on the \
                  wrong --store, or the drive must be emptied before it can be used here",
                 report.drive_number, heartbeat.server
-            ))
-        })
+            ));
+        }
+        self.learn_from_drives(heartbeat);
+        Ok(())
+    }
+
+    fn learn_from_drives(&mut self, heartbeat: &Heartbeat) {
+        for &(volume, lineage) in &heartbeat.volumes.0 {
+            if self.latest_volume(volume).is_none_or(|known| known.revision < lineage.revision) {
+                self.lineages.noted.insert(volume, lineage);
+            }
+        }
+        for report in &heartbeat.targets {
+            *self.lineages.reported.entry(report.id).or_default() |= report.failure.is_none();
+        }
+        let mut working = heartbeat.targets.iter().filter(|report| report.failure.is_none()).peekable();
+        if self.lineages.witnessed_at.is_none() && working.peek().is_some() {
+            self.lineages.servers.insert(heartbeat.server.clone());
+            let is_member = |report: &TargetReport| {
+                self.fleet.targets.get(&report.id).is_some_and(|target| target.usage.memberships > 0)
+            };
+            // If every server has other drives now, there is no witness left to wait for.
+            if working.any(is_member)
+                || self.fleet.by_name.keys().all(|name| self.lineages.servers.contains(name))
+            {
+                self.lineages.witnessed_at = Some(self.now);
+            }
+        }
     }
 
     fn flaw_shown_by(&self, report: &TargetReport) -> Option<&'static str> {
         // A drive records its lineage a moment after its first chunks.
         let has_served = report.lineage.is_some() || report.inventory.iter().flatten().next().is_some();
-        let is_ahead = |lineage: Lineage| {
-            lineage.lineage_id == self.lineages.lineage_id && lineage.revision > self.table.revision()
-        };
+        // A drive that returns late has had no grant in this term, however far the table has come in it.
+        let has_reported = self.lineages.reported.contains_key(&report.id);
+        let revision = if has_reported { self.table.revision() } else { self.inherited_revision };
+        let is_ahead =
+            |lineage: Lineage| lineage.lineage_id == self.lineages.lineage_id && lineage.revision > revision;
         if self.table.revision() == 0 && has_served {
             Some("has no chains")
         } else {

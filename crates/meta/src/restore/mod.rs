@@ -21,8 +21,8 @@ use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lineage::{LineageGuard, write_lineage_id};
-use crate::log::{Group, Reader, Writer};
+use crate::lineage::{LineageGuard, read_lineage_id, write_lineage_id};
+use crate::log::{Group, Page, Reader, Writer, read_page};
 use crate::tree::{Change, Detail, Record, Tree};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
@@ -36,6 +36,7 @@ pub struct Image {
     reader: Reader,
     /// The lineage ID and the latest epoch, from the first page.
     origin: Option<(u64, Epoch)>,
+    is_empty: bool,
 }
 
 /// The result of restoring one volume.
@@ -46,7 +47,38 @@ pub struct Restored {
     pub damaged: Vec<Name>,
 }
 
+/// Passes the pages of a backup of `volume` to `take`, reading them from a store that no meta server uses.
+pub async fn read_store(
+    store: &Store,
+    volume: VolumeId,
+    mut take: impl FnMut(BackupPage) -> Result<()>,
+) -> Result<()> {
+    let (role, mut reader) = (crate::role(store, volume), Reader::default());
+    let lineage_id = read_lineage_id(&role).await?.context("the store does not hold that volume")?;
+    reader.catch_up(&role).await?;
+    // Later epochs may have been used too. A lower one only makes a restore check more files for damage.
+    let tree = reader.into_tree();
+    let runs = tree.inodes.iter().flat_map(|(_, file)| file.layout.runs());
+    let (epoch, mut next) = (Epoch(runs.map(|run| run.generation).max().unwrap_or(0)), Some(0));
+    while let Some(from) = next {
+        let Page { segments, next: after } = read_page(&role, from).await;
+        next = after;
+        take(BackupPage {
+            lineage_id,
+            epoch,
+            segments: segments.into_iter().map(Into::into).collect(),
+            next,
+        })?;
+    }
+    Ok(())
+}
+
 impl Image {
+    /// A volume with no files, for one that is lost and is in no backup.
+    pub fn empty() -> Self {
+        Self { is_empty: true, ..Self::default() }
+    }
+
     /// Replays the next page. Pages must be added in order.
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
         self.origin.get_or_insert((page.lineage_id, page.epoch));
@@ -66,10 +98,19 @@ impl Image {
         chunks: &ChunkClient,
         replace: bool,
     ) -> Result<Restored> {
-        let (lineage_id, epoch) =
-            self.origin.with_context(|| format!("the backup has no volume {}", volume.0))?;
         let role = crate::role(store, volume);
         let lineage_guard = LineageGuard { volume, role: &role, manager: chunks.manager() };
+        let (lineage_id, epoch) = if self.is_empty {
+            let known = lineage_guard.known().await?.context("the cluster has never had that volume")?;
+            (known.lineage_id, Epoch::default())
+        } else {
+            self.origin.with_context(|| {
+                format!(
+                    "the backup has no volume {}. If no backup has, give up its files with --empty",
+                    volume.0
+                )
+            })?
+        };
         ensure!(
             replace || lineage_guard.lineage_id().await?.is_none(),
             "the store holds volume {}. To erase that, and all that is newer than the backup, add --replace",

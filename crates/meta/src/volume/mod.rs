@@ -272,6 +272,8 @@ impl Volume {
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
+            | Request::JoinAsWitness { .. }
+            | Request::CallAsWitness(_)
             | Request::Relay { .. }
             | Request::RelayRead { .. } => self.reply(ticket, Err(Error::Invalid)),
             Request::SetQuota(limits) => {
@@ -338,6 +340,11 @@ impl Volume {
     /// The log's revision, counting the last group that was sealed.
     pub fn revision(&self) -> u64 {
         self.log.revision()
+    }
+
+    /// Whether a session from an earlier term has yet to join this leader, or to expire.
+    pub fn awaits_claims(&self) -> bool {
+        self.sessions.is_any_unreclaimed()
     }
 
     /// No epoch that this or an earlier leader has given out is higher.

@@ -1,11 +1,12 @@
 //! Records on a drive the revision of the latest chain table that it has served under, and its own chains in that
 //! table. After a restart, the drive can then show a manager that the manager's store is empty or an old copy, and can
 //! help to rebuild a lost table. The drive records the cluster's format level too, so that an older release refuses it.
+//! It also records each volume's lineage, because the manager's record of that may be in the same etcd as the volume.
 
 use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
-use catena_types::heartbeat::{Grant, Lineage};
+use catena_types::heartbeat::{Grant, Lineage, VolumeLineages};
 use catena_types::{Chain, ChainId, FormatLevel, TargetId};
 use parking_lot::Mutex;
 
@@ -24,6 +25,8 @@ struct Seen {
     /// Includes chains that the drive has left, while it still has their data.
     chains: BTreeMap<ChainId, Chain>,
     are_chains_recorded: bool,
+    volumes: VolumeLineages,
+    are_volumes_recorded: bool,
     format_level: FormatLevel,
     recorded_format_level: FormatLevel,
 }
@@ -39,6 +42,8 @@ impl LineageGuard {
             lineage,
             chains,
             are_chains_recorded: true,
+            volumes: drive.volumes(),
+            are_volumes_recorded: true,
             format_level,
             recorded_format_level: format_level,
         }
@@ -48,6 +53,11 @@ impl LineageGuard {
 
     pub fn latest(&self) -> Option<Lineage> {
         self.latest.lock().lineage
+    }
+
+    /// Merges what this drive knows of the volumes into `volumes`.
+    pub fn report_volumes(&self, volumes: &mut VolumeLineages) {
+        volumes.merge(&self.latest.lock().volumes);
     }
 
     pub fn format_level(&self) -> FormatLevel {
@@ -65,6 +75,7 @@ impl LineageGuard {
         if grant.id.table > 0 {
             latest.lineage = Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
             latest.format_level = latest.format_level.max(grant.format_level);
+            latest.are_volumes_recorded &= !latest.volumes.merge(&grant.volumes);
         }
         for chain in &grant.chains {
             let known = latest.chains.get(&chain.id);
@@ -90,6 +101,18 @@ impl LineageGuard {
                 Ok(()) => *recorded = Some(lineage),
                 Err(error) => tracing::debug!(%error, "cannot record the chain table's revision"),
             }
+        }
+        self.record_volumes(drive);
+    }
+
+    fn record_volumes(&self, drive: &Drive) {
+        if std::mem::replace(&mut self.latest.lock().are_volumes_recorded, true) {
+            return;
+        }
+        let volumes = self.latest.lock().volumes.clone();
+        if let Err(error) = drive.record_volumes(&volumes) {
+            self.latest.lock().are_volumes_recorded = false;
+            tracing::debug!(%error, "cannot record the volumes' lineages");
         }
     }
 

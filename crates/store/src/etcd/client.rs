@@ -165,6 +165,10 @@ impl Client {
         }
     }
 
+    pub fn urls(&self) -> Vec<&str> {
+        self.cluster.members.iter().map(|member| member.url.as_str()).collect()
+    }
+
     pub fn preferred(&self) -> usize {
         self.cluster.preferred.load(Ordering::Relaxed)
     }

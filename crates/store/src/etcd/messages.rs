@@ -5,12 +5,18 @@ use prost::{Message, Oneof};
 pub const TRANSACTION: &str = "/etcdserverpb.KV/Txn";
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
     #[prost(int64, tag = 3)]
     pub revision: i64,
+    /// Rises with each of etcd's own elections.
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, Message)]
@@ -34,6 +40,9 @@ pub struct Range {
     /// Zero for the newest.
     #[prost(int64, tag = 4)]
     pub revision: i64,
+    /// The member answers from its own copy, without asking etcd's leader.
+    #[prost(bool, tag = 7)]
+    pub serializable: bool,
 }
 
 impl Range {
@@ -185,4 +194,19 @@ pub struct Compact {
 pub struct StatusAnswer {
     #[prost(int64, tag = 9)]
     pub bytes_in_use: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberList {
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<ListedMember>,
+}
+
+#[derive(Clone, Message)]
+pub struct ListedMember {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    /// Empty for a member that has been added, and has never started.
+    #[prost(string, tag = 2)]
+    pub name: String,
 }

@@ -11,11 +11,14 @@
 //! | `serial` | the holder, and how many batches it has committed | an election, each batch |
 //! | `data/...` | the role's own keys | batches |
 //!
+//! All roles share one more key, with which a new process [checks etcd's members](members).
+//!
 //! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed leader and
 //! rejects a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
 
 mod bids;
 mod client;
+mod members;
 mod messages;
 mod renewal;
 mod scan;
@@ -26,7 +29,7 @@ use std::time::Duration;
 use catena_types::Moment;
 use catena_wire::CandidateId;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use self::client::Client;
 pub use self::client::{CERTIFICATE_FILE, Cluster};
@@ -128,6 +131,7 @@ pub struct Role {
     serial_key: Vec<u8>,
     data_prefix: Vec<u8>,
     leader_address: Mutex<Option<String>>,
+    members_checked: OnceCell<()>,
 }
 
 impl Role {
@@ -148,6 +152,7 @@ impl Role {
             serial_key: key("serial"),
             data_prefix: key("data/"),
             leader_address: Mutex::default(),
+            members_checked: OnceCell::new(),
         }
     }
 
@@ -155,19 +160,25 @@ impl Role {
         self.leader_address.lock().clone()
     }
 
+    pub async fn check_members(&self) -> anyhow::Result<()> {
+        self.members_checked.get_or_try_init(|| members::check(&self.client)).await.copied()
+    }
+
     pub async fn campaign(self: &Arc<Self>, address: &str, min_term: u64) -> Leader {
-        let mut watch = Watch::default();
+        let (mut watch, mut first_revision) = (Watch::default(), None);
         loop {
             let ElectionState { holder: current, renewal_revision, renewal_time, nomination } =
                 self.read_election().await;
             let silent = watch.saw(renewal_revision as u64, renewal_time, Moment::now());
+            let saw_predecessor = *first_revision.get_or_insert(renewal_revision) != renewal_revision;
             *self.leader_address.lock() = current.address();
             let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, current.term()));
             if silent || is_nominated || current.address().is_none() {
                 let holder = Holder::new(min_term.max(current.term() + 1), self.candidate, address);
                 if self.acquire_term(&holder, renewal_revision).await {
                     *self.leader_address.lock() = None;
-                    let leader = self.become_leader(holder, watch.last_anchor(Moment::now()));
+                    let mut leader = self.become_leader(holder, watch.last_anchor(Moment::now()));
+                    leader.saw_predecessor = saw_predecessor;
                     if leader.valid().await.is_ok() {
                         return leader;
                     }
@@ -222,13 +233,18 @@ impl Role {
         let leader = Leader::new(holder.term(), inherited_anchor, state.clone(), Backend::Etcd(committer));
         tokio::spawn(self.clone().answer_bids(holder.clone(), state.clone(), leader.outbid.clone()));
         let role = self.clone();
-        renewal::start(Client::new(&self.cluster), move |asked| role.renewal(&holder, asked), state);
+        renewal::start(
+            Client::new(&self.cluster),
+            move |asked, raft_term| role.renewal(&holder, asked, raft_term),
+            state,
+        );
         leader
     }
 
     /// Without a moment, it only asks whether the term is current. Renewals may overtake each other on their way
-    /// through different members, and the renewal record must keep the latest renewal time.
-    fn renewal(&self, holder: &Holder, asked: Option<Moment>) -> Transaction {
+    /// through different members, and the renewal record must keep the latest renewal time. `raft_term` is
+    /// etcd's term in the last answer.
+    fn renewal(&self, holder: &Holder, asked: Option<Moment>, raft_term: Option<u64>) -> Transaction {
         let put_renewal = |asked| {
             let renewal_time = encode_renewal_time(RenewalTime { term: holder.term(), asked });
             Operation::only_if(
@@ -236,9 +252,10 @@ impl Role {
                 Operation::put(&self.renewal_key, &renewal_time),
             )
         };
+        let put_raft_term = |term: u64| Operation::put(members::RAFT_TERM_KEY, &term.to_be_bytes());
         Transaction {
             condition: Condition::value_is(&self.holder_key, &holder.0),
-            then: asked.map(put_renewal).into_iter().collect(),
+            then: asked.map(put_renewal).into_iter().chain(asked.and(raft_term).map(put_raft_term)).collect(),
             otherwise: Vec::new(),
         }
     }

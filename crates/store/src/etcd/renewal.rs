@@ -23,7 +23,7 @@ const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 /// Renews until the leader is deposed or dropped.
 pub fn start(
     client: Client,
-    renewal: impl Fn(Option<Moment>) -> Transaction + Send + 'static,
+    renewal: impl Fn(Option<Moment>, Option<u64>) -> Transaction + Send + 'static,
     state: watch::Sender<LeaderState>,
 ) {
     let run = move || {
@@ -41,13 +41,13 @@ pub fn start(
 
 async fn renew(
     client: &Client,
-    renewal: &impl Fn(Option<Moment>) -> Transaction,
+    renewal: &impl Fn(Option<Moment>, Option<u64>) -> Transaction,
     state: &watch::Sender<LeaderState>,
 ) {
     let mut ticks = interval(RENEWAL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut attempts = JoinSet::new();
-    let mut unanswered = 0;
+    let (mut unanswered, mut raft_term) = (0, None);
     let mut compactor = Compactor::default();
     let mut leader_lease = LeaderLease::default();
     leader_lease.heard(Moment::now());
@@ -55,7 +55,7 @@ async fn renew(
         tokio::select! {
             _ = ticks.tick() => {
                 let renews_at = Some(Moment::now()).filter(|&now| leader_lease.may_renew(now));
-                let request = renewal(renews_at);
+                let request = renewal(renews_at, raft_term);
                 let member = client.preferred() + unanswered;
                 let attempt = client.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
                 attempts.spawn(async move { (renews_at, attempt.await) });
@@ -63,7 +63,7 @@ async fn renew(
             }
             Some(Ok((renews_at, outcome))) = attempts.join_next() => match outcome {
                 Ok(TransactionAnswer { succeeded: true, header, .. }) => {
-                    unanswered = 0;
+                    (unanswered, raft_term) = (0, Some(header.raft_term));
                     leader_lease.heard(Moment::now());
                     match renews_at {
                         Some(asked) => leader_lease.renewed(asked),

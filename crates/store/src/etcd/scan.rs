@@ -22,7 +22,7 @@ impl Scan {
     pub fn new(role: Arc<Role>, start: &[u8], end: Option<&[u8]>) -> Self {
         let key = role.data_key(start);
         let end = end.map(|end| role.data_key(end)).or_else(|| prefix_end(&role.data_prefix));
-        let rest = end.map(|end| Range { key, end, limit: FIRST_PAGE_KEYS as i64, revision: 0 });
+        let rest = end.map(|end| Range { key, end, limit: FIRST_PAGE_KEYS as i64, ..Range::default() });
         Self { role, rest }
     }
 

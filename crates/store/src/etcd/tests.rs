@@ -130,7 +130,7 @@ async fn a_renewal_that_was_overtaken_leaves_the_later_time() {
     assert!(timed("claim", role.acquire_term(&holder, 0)).await);
     let at = |seconds| Moment(Duration::from_secs(seconds));
     for asked in [at(1), at(300), at(2)] {
-        assert!(role.transact(&role.renewal(&holder, Some(asked)), TIMEOUT).await.succeeded);
+        assert!(role.transact(&role.renewal(&holder, Some(asked), None), TIMEOUT).await.succeeded);
     }
     assert_eq!(role.read_election().await.renewal_time, Some(RenewalTime { term: 1, asked: at(300) }));
 }

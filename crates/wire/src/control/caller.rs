@@ -80,9 +80,12 @@ impl<S: Service> Caller<S> {
         let address = self.address();
         let exchange = async {
             let connection = self.responsive_connection().await?;
-            if version > OLDEST_PROTOCOL_VERSION && connection.protocol_version().await? < version {
+            let servers_version = connection.protocol_version().await?;
+            if version > OLDEST_PROTOCOL_VERSION && servers_version < version {
                 return Err(Error::Unsupported { address });
             }
+            let downgraded = S::downgrade(request, servers_version);
+            let request = downgraded.as_ref().unwrap_or(request);
             let call = connection.next_call.fetch_add(1, Relaxed);
             connection.call(call, Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?).await
         };

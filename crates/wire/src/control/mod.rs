@@ -46,6 +46,12 @@ pub trait Service: Send + Sync + 'static {
     fn is_not_leader(_response: &Self::Response) -> bool {
         false
     }
+
+    /// What to send in place of `request` to a server of this protocol version, if the server does not know the request
+    /// and an older one will do.
+    fn downgrade(_request: &Self::Request, _version: u16) -> Option<Self::Request> {
+        None
+    }
 }
 
 /// The serving side of a [`Service`]. It must check the peer's role and scope itself.

@@ -51,6 +51,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catena_types::heartbeat::Lineage;
 use catena_types::{
     ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
 };
@@ -98,6 +99,15 @@ impl Service for Meta {
 
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Err(Error::NotLeader))
+    }
+
+    fn downgrade(request: &Request, version: u16) -> Option<Request> {
+        match request {
+            _ if version >= 8 => None,
+            Request::JoinAsWitness { join, .. } => Some(Request::Join(join.clone())),
+            Request::CallAsWitness(call) => Some(Request::Call(call.clone())),
+            _ => None,
+        }
     }
 }
 
@@ -171,6 +181,25 @@ pub enum Request {
         #[serde(with = "catena_types::as_pair")]
         range: Range<u32>,
     },
+    /// As `Join`, but answered with [`Reply::Positioned`]. A leader whose store lacks `seen` stops for good.
+    JoinAsWitness {
+        /// The join.
+        join: Join,
+        /// The latest position in any reply that the client has had from this volume.
+        seen: Option<LogPosition>,
+    },
+    /// As `Call`, but answered with [`Reply::Positioned`].
+    CallAsWitness(Call),
+}
+
+/// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
+/// of the store that lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The store's identity, and the log's revision.
+    pub lineage: Lineage,
+    /// Drawn at random for each term. A store that has gone back in time uses the terms' numbers again.
+    pub term_id: u64,
 }
 
 /// What a client would have sent to a storage server as [`storage::Request::Write`]. It must be a patch.
@@ -875,6 +904,13 @@ pub enum Reply {
     Schedules(Vec<ScheduleInfo>),
     /// Answers [`Operation::Sync`] if writes have been dropped. The serial identifies the latest such loss.
     DroppedWrites(Serial),
+    /// Answers [`Request::JoinAsWitness`] and [`Request::CallAsWitness`].
+    Positioned {
+        /// Includes all that `reply` depends on.
+        position: LogPosition,
+        /// The encoded [`Reply`] to the join or the call. No message contains its own type.
+        reply: Bytes,
+    },
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

@@ -283,6 +283,7 @@ impl Server {
             release: Release::this(),
             format_level: FormatLevel::FIRST,
             is_stopping: false,
+            volumes: Default::default(),
             network,
             probes: memory.probes.values().map(|&(_, probe)| probe).collect(),
             targets: self

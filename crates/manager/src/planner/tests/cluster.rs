@@ -140,6 +140,7 @@ impl Cluster {
             release: Release::this(),
             format_level: FormatLevel::FIRST,
             is_stopping: false,
+            volumes: Default::default(),
             network: Default::default(),
             probes: Vec::new(),
             targets: (0..drives).map(|drive_number| self.new_drive(index, drive_number)).collect(),

@@ -1,0 +1,313 @@
+"""etcd comes back with less than it had confirmed."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from harness import (
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+ETCD = ["etcd-0", "etcd-1", "etcd-2"]
+MANAGERS, METAS = ["manager-0", "manager-1"], ["meta-0", "meta-1"]
+LEADERS = MANAGERS + METAS
+MOUNTS = ["mount-0", "mount-1"]
+
+
+def start(lab, *nodes):
+    """Starts the nodes together. A server that refuses its store may exit before it listens."""
+    starts = [lab.spawn(lab.binary, "lab", "start", lab.directory, node) for node in nodes]
+    assert all(command.has_ended(120) for command in starts)
+
+
+def is_refused(lab):
+    """Whether all the managers or all the meta servers exit, for an old copy."""
+
+    def has_exited(nodes):
+        return all(not lab.is_running(node) for node in nodes) and "old copy" in "".join(map(lab.log, nodes))
+
+    return eventually(lambda: has_exited(METAS) or has_exited(MANAGERS))
+
+
+def save_for_the_drives(lab, name, data):
+    """Writes a file, and then gives the drives time to learn of the volume's revision."""
+    files = [lab.drive(server) / "volumes" for server in lab.servers()]
+
+    def recorded():
+        return [file.read_bytes() if file.exists() else b"" for file in files]
+
+    write_file(lab.path(0, name), data)
+    # The first two records may have been on their way before the write.
+    for round in range(3):
+        before = recorded()
+        write_file(lab.path(0, f"{name}-{round}"), b"")
+        eventually(lambda before=before: all(map(bytes.__ne__, before, recorded())), 10)
+
+
+def stop_the_drives_learning(lab):
+    """From now on only etcd, meta and the hosts know of new changes."""
+    lab.kill(*MANAGERS)
+
+
+def etcdctl(lab, url, *words):
+    return lab.run("etcdctl", f"--endpoints={url}", *words, check=False, environment={"ETCDCTL_API": "3"})
+
+
+def rebuild_etcd(lab, survivor, command):
+    """The guide's steps, for a lab whose etcd is down."""
+    others = [member for member in ETCD if member != survivor]
+    lab.each("wipe", *others)
+    url = next(word for word in command if word.startswith("--listen-client-urls")).split("=")[1]
+    alone = lab.spawn(*command, "--force-new-cluster")
+    wait_until(lambda: etcdctl(lab, url, "endpoint", "health").status == 0, "the survivor serves")
+    os.kill(alone.pid, signal.SIGTERM)
+    assert alone.has_ended(60)
+    start(lab, survivor)
+
+
+def test_an_old_copy_of_etcd_is_refused_when_every_host_has_died_and_can_be_restored(lab):
+    lab.up("--etcd")
+    write_file(lab.path(0, "old"), b"old")
+    lab.copy_disks(*ETCD)
+    save_for_the_drives(lab, "new", b"new")
+    store = lab.flag("meta-0", "--store")
+    lab.kill(*ETCD, *LEADERS, *MOUNTS)
+    lab.power_cut(*lab.servers())
+    lab.roll_back(*ETCD)
+    start(lab, *ETCD, *LEADERS)
+    # The drives are the only witnesses, and they are the last to return.
+    wait_until(lambda: lab.status(), "a manager leads")
+    start(lab, *lab.servers())
+    expect(is_refused(lab), "the old copy is served")
+    expect(all(lab.log(meta).count("leading") <= 1 for meta in METAS), "it was served for a moment")
+
+    backup = lab.scratch / "backup"
+    lab.catena("backup", "--from-store", store, "--to", backup)
+    assert lab.becomes_healthy()
+    lab.admin("restore volume", "--from", backup, "--store", store, "--replace")
+    start(lab, *METAS, "mount-0")
+    assert attempt(read_file, lab.path(0, "old")) == b"old"
+
+
+def lose_the_last_write(lab, members, mounts):
+    """A file is synced just before a power cut, in which these members lose it and these mounts die."""
+    lab.up("--etcd")
+    write_file(lab.path(0, "old"), b"old")
+    stop_the_drives_learning(lab)
+    lab.copy_disks(*members)
+    os.mkdir(lab.path(0, "new"))
+    # Gives the member that keeps its disk time to apply the write, which it has logged already.
+    time.sleep(1)
+    command = lab.command_line("etcd-2")
+    lab.kill(*ETCD, *METAS, *mounts)
+    lab.roll_back(*members)
+    return command
+
+
+def test_a_running_host_shows_that_etcd_has_lost_its_last_write(lab):
+    lose_the_last_write(lab, ETCD, mounts=["mount-1"])
+    start(lab, *ETCD, *LEADERS)
+    expect(is_refused(lab), "the old copy is served")
+    lab.kill("mount-0")
+    start(lab, *METAS)
+    expect(is_refused(lab), "the old copy is served once the witness has gone")
+
+
+def test_a_host_that_returns_late_shows_the_loss_however_far_the_old_copy_has_come(lab):
+    lose_the_last_write(lab, ETCD, mounts=["mount-1"])
+    lab.do("pause", "mount-0")
+    start(lab, *ETCD, *LEADERS)
+    start(lab, "mount-1")
+    for number in range(20):
+        write_file(lab.path(1, f"later-{number}"), b"later")
+    lab.do("resume", "mount-0")
+    expect(is_refused(lab), "the old copy is served")
+
+
+@known_issue("old-copy-of-etcd-was-served")
+def test_the_last_writes_of_etcd_are_missed_when_no_witness_is_left(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS)
+    start(lab, *ETCD, *LEADERS)
+    start(lab, "mount-1")
+    names = attempt(os.listdir, lab.path(1))
+    expect(not isinstance(names, list) or "old" not in names or "new" in names, "a new directory is gone")
+
+
+def test_the_member_that_returns_last_is_awaited_and_brings_back_what_the_others_lost(lab):
+    command = lose_the_last_write(lab, ETCD[:2], mounts=MOUNTS)
+    start(lab, *ETCD[:2], *LEADERS)
+    waits = eventually(lambda: all("has not returned" in lab.log(node) for node in LEADERS))
+    expect(waits and not lab.status(), "the servers do not wait for the third member")
+    before = len(lab.log("etcd-2"))
+    start(lab, "etcd-2")
+    # A member that is ahead of etcd's leader may not answer at all.
+    wait_until(lambda: "publish" in lab.log("etcd-2")[before:], "it ran")
+    expect(not eventually(lab.status, 5), "the majority is served although the third member has more")
+
+    lab.each("kill", *LEADERS, *ETCD)
+    rebuild_etcd(lab, "etcd-2", command)
+    start(lab, *LEADERS)
+    start(lab, "mount-1")
+    expect(attempt(os.path.isdir, lab.path(1, "new")) is True, "the directory is gone")
+
+
+def test_a_member_that_is_gone_after_a_power_cut_is_awaited_until_it_is_removed(lab):
+    lab.up("--etcd")
+    write_file(lab.path(0, "file"), b"data")
+    url = lab.flag("etcd-0", "--listen-client-urls")
+    lab.kill(*ETCD, *LEADERS)
+    start(lab, *ETCD[:2], *LEADERS)
+    expect(eventually(lambda: "etcdctl member remove" in lab.log("manager-0")), "no command is named")
+    members = json.loads(etcdctl(lab, url, "member", "list", "-w", "json").stdout)["members"]
+    gone = next(f"{member['ID']:x}" for member in members if member["name"] == "etcd-2")
+    wait_until(lambda: etcdctl(lab, url, "member", "remove", gone).status == 0, "the member is removed")
+    expect(attempt(read_file, lab.path(1, "file")) == b"data", "the cluster does not go on")
+
+
+def test_servers_that_restart_while_etcd_runs_do_not_wait_for_a_dead_member(lab):
+    lab.up("--etcd")
+    lab.kill("etcd-0")
+    write_file(lab.path(0, "file"), b"data")
+    save_for_the_drives(lab, "later", b"")
+    lab.kill(*LEADERS)
+    start(lab, *LEADERS)
+    expect(attempt(read_file, lab.path(1, "file")) == b"data", "the servers wait")
+
+
+@pytest.mark.time_limit(900)
+def test_a_power_cut_that_loses_nothing_is_never_refused(lab):
+    lab.up("--etcd")
+    made, is_over = [], []
+
+    def make_directories(mount):
+        while not is_over:
+            name = f"{mount}-{len(made)}"
+            os.mkdir(lab.path(mount, name))
+            made.append(name)
+
+    load = [in_thread(make_directories, mount) for mount in range(2)]
+    for _ in range(int(os.environ.get("POWER_CUTS", 4))):
+        count = len(made)
+        expect(eventually(lambda count=count: len(made) > count + 300, 60), "the cluster does not serve")
+        lab.kill(*ETCD, *LEADERS, *lab.servers())
+        start(lab, *ETCD, *LEADERS, *lab.servers())
+    is_over.append(True)
+    expect(all(thread.has_ended(60) for thread in load), "the cluster does not serve")
+    expect(set(made) <= set(os.listdir(lab.path(0))), "directories are gone")
+    expect(all(map(lab.is_running, LEADERS)), "a server has exited")
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+def test_etcd_is_recovered_from_one_member_only_if_that_member_is_current(lab, is_current):
+    lab.up("--etcd")
+    command = lab.command_line("etcd-0")
+    if not is_current:
+        lab.kill("etcd-0")
+    save_for_the_drives(lab, "file", b"data")
+    lab.each("kill", *MOUNTS, *LEADERS, *ETCD[1:], "etcd-0")
+    rebuild_etcd(lab, "etcd-0", command)
+    start(lab, *LEADERS)
+    if is_current:
+        start(lab, "mount-1")
+        found = attempt(read_file, lab.path(1, "file"))
+        expect(found == b"data", f"the file reads {summary(found)}")
+    else:
+        expect(is_refused(lab), "a member that was behind is served")
+
+
+def test_a_majority_with_an_empty_member_is_not_served(lab):
+    lab.up("--etcd")
+    founding = lab.command_line("etcd-2")
+    lab.kill("etcd-1")
+    write_file(lab.path(0, "file"), b"data")
+    lab.kill(*LEADERS, *MOUNTS, "etcd-0", "etcd-2")
+    lab.do("wipe", "etcd-2")
+    # With a peer to ask, it would find that the cluster exists, and exit.
+    empty = lab.spawn(*founding)
+    wait_until(lambda: "is starting a new election" in empty.output(), "the empty member runs")
+    start(lab, "etcd-1", *LEADERS)
+    waits = eventually(lambda: "has not returned" in lab.log("manager-0"))
+    expect(waits and not lab.status(), "the stale member and the empty one are served")
+
+
+def test_the_service_of_etcd_starts_an_empty_member_only_when_allowed(lab):
+    lab.up("--etcd", mounts=0)
+    data, marker = lab.scratch / "catena-data" / "catena", lab.scratch / "marker"
+    unit = (DEPLOY / "systemd" / "etcd.conf").read_text()
+    assert "ExecStartPre=+/usr/share/catena/check-etcd-data /run/etcd-may-start-empty" in unit
+    assert "ETCD_DATA_DIR=/var/lib/etcd/catena\n" in (DEPLOY / "etcd.default").read_text()
+
+    def may_start(directory=data):
+        environment = {"ETCD_DATA_DIR": str(directory)}
+        return lab.run(DEPLOY / "check-etcd-data", marker, check=False, environment=environment).status == 0
+
+    expect(not may_start(), "an empty member starts")
+    expect(may_start(lab.scratch / "default"), "an etcd that is not Catena's does not start")
+    marker.touch()
+    expect(may_start(), "a new member does not start")
+    lab.kill("etcd-0")
+    shutil.copytree(lab.data("etcd-0"), data)
+    expect(may_start() and not marker.exists(), "a member with data does not start, or keeps the permission")
+    shutil.rmtree(data / "member" / "wal")
+    expect(not may_start(), "a member that has lost its log starts")
+
+
+def test_a_volume_that_is_newer_than_the_restored_table_is_not_made_again(lab):
+    lab.up("--etcd", mounts=1)
+    old, new, store = lab.scratch / "old", lab.scratch / "new", lab.flag("meta-0", "--store")
+    lab.admin("backup", "--to", old)
+    listen, manager = (
+        lab.flag("meta-0", "--listen").split(":")[0] + ":7999",
+        lab.flag("manager-0", "--listen"),
+    )
+    own = ("--volume", "--listen", "--metrics")
+    meta = [word for word in lab.command_line("meta-0") if not word.startswith(own)]
+    meta += ["--volume=1", f"--listen={listen}"]
+    first = lab.spawn(*meta)
+    wait_until(lambda: lab.admin("graft", "--volume", 1, "--at", "/team", check=False).status == 0, "grafted")
+    save_for_the_drives(lab, "team/file", b"data")
+    lab.admin("backup", "--to", new)
+
+    founding = [lab.command_line(member) for member in ETCD]
+    os.kill(first.pid, signal.SIGKILL)
+    lab.kill("mount-0", *LEADERS)
+    lab.each("wipe", *ETCD)
+    for command in founding:
+        lab.spawn(*command)
+    credentials = lab.credentials("server")
+    lab.catena(
+        *"restore table --from".split(),
+        old,
+        "--store",
+        store,
+        "--listen",
+        manager,
+        "--credentials",
+        credentials,
+    )
+    start(lab, *MANAGERS)
+    second = lab.spawn(*meta)
+    expect(second.has_ended(30) and "store is empty" in second.output(), "the volume is made again")
+
+    def restore(volume, *source):
+        return in_thread(lambda: lab.admin("restore volume", "--volume", volume, "--store", store, *source))
+
+    for restoring in [restore(0, "--from", new), restore(1, "--empty")]:
+        restoring.result(120)
+    restore(1, "--from", new, "--replace").result(120)
+    lab.spawn(*meta)
+    start(lab, *METAS, "mount-0")
+    expect(attempt(read_file, lab.path(0, "team/file")) == b"data", "the later backup does not bring it back")
