@@ -110,7 +110,6 @@ def test_frames_that_a_guest_never_sends_do_not_hold_up_appends(lab):
     expect_that_it_keeps_working("an append", append_on_both_hosts, 10)
 
 
-@known_issue("guest-blocks-a-writer-for-ever")
 def test_a_guests_claims_do_not_block_a_writer(lab):
     lab.up("--volumes=2", mounts=1)
     write_file(path := lab.path(0, "checkpoint"), b"old")
@@ -124,7 +123,6 @@ def test_a_guests_claims_do_not_block_a_writer(lab):
     expect(write.outcome(0) is None, f"after 40 s the write gives {write.outcome(0)!r}")
 
 
-@known_issue("guest-pins-deleted-files")
 def test_a_guest_does_not_learn_which_inodes_exist(lab):
     lab.up("--volumes=2", mounts=1)
     write_file(path := lab.path(0, "secret"), b"data")
@@ -134,7 +132,6 @@ def test_a_guest_does_not_learn_which_inodes_exist(lab):
     expect(len(lost) != 1, f"of a real inode and a made-up one, meta reports as lost only {lost}")
 
 
-@known_issue("guest-pins-deleted-files")
 def test_a_guest_cannot_keep_a_deleted_files_space_in_use(lab):
     lab.up("--volumes=2", mounts=1)
     write_file(path := lab.path(0, "checkpoint"), bytes(CHUNK))

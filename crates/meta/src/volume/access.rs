@@ -8,14 +8,15 @@
 //!   their IDs differ in the top bit.
 //! - A guest cannot take a lock, and cannot keep a recalled lease for longer than two session leases. It is
 //!   not trusted to answer recalls: while an answer is overdue its session is not renewed, and expires like a
-//!   dead host's.
+//!   dead host's. It gets no new lease that a waiting call would have to recall, by asking or by claiming.
+//! - A guest holds only what it may see.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::Scope;
-use catena_wire::meta::{Error, Listing, Operation, Reply, Request, VolumeId, Want};
+use catena_wire::meta::{Error, Join, Joined, Listing, Operation, Reply, Request, VolumeId, Want};
 
 use super::namespace::entry;
 use super::{LEASE_EXPIRES_AFTER, Ticket, Time, Volume};
@@ -46,7 +47,14 @@ impl Volume {
             _ => {}
         }
         match if may_write { Ok(None) } else { self.filter_guest_request(scope, &mut request) } {
-            Ok(None) => self.request(ticket, request, now),
+            Ok(None) => match request {
+                Request::Join(join) if !scope.may_read(self.settings.volume) => {
+                    let response = self.join_for_traversal(scope, join).map(Reply::Joined);
+                    self.reply_when_durable(ticket, response);
+                    self.run();
+                }
+                request => self.request(ticket, request, now),
+            },
             Ok(Some(reply)) => self.reply_when_durable(ticket, Ok(reply)),
             Err(error) => self.reply_when_durable(ticket, Err(error)),
         }
@@ -105,6 +113,19 @@ impl Volume {
             _ => false,
         };
         if is_allowed { Ok(None) } else { Err(Error::Forbidden) }
+    }
+
+    /// Joins a guest that may not read the volume. Its claims on what it may not see are lost, whether or not those
+    /// inodes exist.
+    fn join_for_traversal(&mut self, scope: &Scope, mut join: Join) -> Result<Joined, Error> {
+        let directories = self.visible_entries(scope).into_keys().map(|(directory, _)| directory);
+        let visible = BTreeSet::from_iter(directories.chain([self.settings.volume.root()]));
+        let hidden = join.claims.extract_if(.., |claim| !visible.contains(&claim.inode));
+        let (hidden, client) = (Vec::from_iter(hidden.map(|claim| claim.inode)), join.client);
+        let joined = self.join(join);
+        // It can have no unlinked file open.
+        self.forget_unknown_holds(client);
+        joined.map(|joined| Joined { lost: [joined.lost, hidden].concat(), ..joined })
     }
 
     fn visible_entries(&self, scope: &Scope) -> VisibleEntries<'_> {

@@ -81,6 +81,7 @@ impl Volume {
 
     /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
     pub(super) fn attempt(&mut self, waiter: Waiter, calls: Option<usize>) {
+        self.contention.begin_attempt();
         match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
@@ -88,6 +89,7 @@ impl Volume {
                 self.answer(&waiter, Err(Error::Busy))
             }
             Err(AttemptError::Wait(inode)) => {
+                self.contention.withhold_needs(waiter.since, self.now.moment);
                 self.waiters.park(inode, waiter);
                 // An expired writer keeps its records only until somebody waits for them.
                 if self.backlogs.is_pending(inode) {

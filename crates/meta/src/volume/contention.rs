@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use catena_types::{ClientId, InodeId, Moment};
 
+use super::leases::Right;
+
 /// How long a conflict is remembered.
 pub const CONFLICT_WINDOW: Duration = Duration::from_secs(2);
 /// How long after a change an inode's leases are withheld, since they would only be recalled again.
@@ -13,6 +15,8 @@ pub const WITHHOLD_TIME: Duration = Duration::from_secs(1);
 /// Every path lookup through a directory costs a call while the directory's lease is withheld. So the lease
 /// is withheld only for as long as the directory has already been busy, between this and [`WITHHOLD_TIME`].
 const MIN_DIRECTORY_WITHHOLD_TIME: Duration = Duration::from_millis(50);
+/// Longer than a healthy client takes to answer a recall.
+const LONG_WAIT: Duration = Duration::from_millis(250);
 
 /// An inode's recent history.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,9 +54,33 @@ impl History {
 #[derive(Debug, Default)]
 pub struct Contention {
     inodes: BTreeMap<InodeId, History>,
+    /// The names leases and directories' leases that the call being attempted needs nobody to have.
+    needs: Vec<(InodeId, Right)>,
 }
 
 impl Contention {
+    pub fn record_need(&mut self, inode: InodeId, right: Right) {
+        self.needs.push((inode, right));
+    }
+
+    pub fn begin_attempt(&mut self) {
+        self.needs.clear();
+    }
+
+    /// Withholds every lease that a call which has waited for long needs, also those that nobody has now. Otherwise
+    /// clients could starve a rename, by taking the lease on one of its inodes before they return that on another.
+    pub fn withhold_needs(&mut self, waiting_since: Moment, now: Moment) {
+        if now - waiting_since < LONG_WAIT {
+            return;
+        }
+        while let Some((inode, right)) = self.needs.pop() {
+            match right {
+                Right::Names => self.withhold_names(inode, now),
+                _ => self.withhold_cache(inode, now),
+            }
+        }
+    }
+
     pub fn withhold_names(&mut self, inode: InodeId, now: Moment) {
         self.inodes.entry(inode).or_default().no_names_until = now + WITHHOLD_TIME;
     }

@@ -160,6 +160,9 @@ impl Volume {
                 right_clear &=
                     (right == Right::Cached && spared == Some(client)) || self.take(inode, right, client);
             }
+            if right == Right::Names || right == Right::Cached && self.tree.is_directory(inode) {
+                self.contention.record_need(inode, right);
+            }
             if !right_clear && right == Right::Names {
                 self.contention.withhold_names(inode, self.now.moment);
             } else if !right_clear {

@@ -217,15 +217,22 @@ impl Volume {
             self.set_session_state(client, SessionState::Returning);
         }
         let expired = self.tree.sessions[&client] == SessionState::Returning;
+        // Only a session that this leader inherited can have read leases that this leader does not know of.
+        let has_read_leases = !expired && self.sessions.is_unreclaimed(client);
+        let was_never_granted = |claim: &Claim| {
+            let is_read_lease =
+                claim.names || matches!(claim.mode, LeaseMode::Cached | LeaseMode::SharedRead);
+            is_read_lease && claiming && !expired && !has_read_leases
+        };
         let lost = claims
             .iter()
-            .filter(|claim| !self.is_claim_valid(client, claim))
+            .filter(|claim| was_never_granted(claim) || !self.is_claim_valid(client, claim))
             .map(|claim| claim.inode)
             .collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
         let unlocked = locked.filter(|&inode| !self.tree.has_locks(inode, client)).collect();
         if claiming {
-            claims.into_iter().for_each(|claim| self.reclaim(client, claim, expired));
+            claims.into_iter().for_each(|claim| self.reclaim(client, claim, has_read_leases));
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
@@ -372,12 +379,12 @@ impl Volume {
             && (!claim.locked || self.tree.has_locks(claim.inode, client))
     }
 
-    fn reclaim(&mut self, client: ClientId, claim: Claim, expired: bool) {
+    fn reclaim(&mut self, client: ClientId, claim: Claim, has_read_leases: bool) {
         let is_snapshot_root = || self.tree.view(claim.inode).is_some_and(|it| it.snapshot.root == it.inode);
         if !self.tree.inodes.contains_key(&claim.inode) && !is_snapshot_root() {
             return;
         }
-        let valid = !expired && self.is_claim_valid(client, &claim);
+        let valid = has_read_leases && self.is_claim_valid(client, &claim);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
             if valid && claim.names {

@@ -134,3 +134,54 @@ fn a_guest_may_list_and_read_snapshots_but_not_create_or_delete_them() {
         assert_eq!(rig.call_as_guest(joined, operation), Err(Error::ReadOnly));
     }
 }
+
+#[test]
+fn a_new_session_gets_no_lease_by_claiming_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 1);
+    let join = |floor, claims| Join {
+        client: A,
+        floor,
+        claims,
+        appends: vec![],
+        is_last_page: true,
+        predecessors: vec![ClientId(77)],
+        newest_level: FormatLevel::NEWEST,
+    };
+    let Some(Err(Error::Rejoin { floor })) = rig.post_as_guest(Request::Join(join(None, vec![]))) else {
+        panic!()
+    };
+    let claim = Claim { inode, serial: Serial(0), names: true, mode: LeaseMode::Cached, locked: false };
+    let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
+    rig.call(B, acquire(inode, Want::Own)).unwrap();
+    assert!(matches!(joined, Some(Ok(Reply::Joined(joined))) if joined.lost == [inode]));
+}
+
+#[test]
+fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
+    let mut rig = Rig::new();
+    let mut files = [rig.make_written("new", 1), rig.make_written("old", 1)];
+    let Ok(Reply::Joined(Joined { join_serial, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    rig.call_as_guest(join_serial, acquire(files[0], Want::Name)).unwrap();
+    let (name, new_name, requester) = ("new".into(), "old".into(), Requester::ROOT);
+    let mode = RenameMode::Replace;
+    let rename =
+        rig.send(B, Operation::Rename { parent: ROOT, name, new_parent: ROOT, new_name, mode, requester });
+    let waited = rig.wait_beside(rename, |rig| {
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: Serial(u64::MAX) }));
+        rig.pass(2 * SECOND);
+        drop(rig.call_as_guest(join_serial, acquire(files[1], Want::Name)));
+        let (inode, serial) = (files[0], Serial(u64::MAX));
+        rig.post_as_guest(Request::Call(Call {
+            client: A,
+            join_serial,
+            sequence: 2,
+            oldest_in_flight: 0,
+            releases: vec![Release { inode, serial, names: true, mode: true, forget: false, abandon: false }],
+            operation: Operation::Release,
+            withdraw: false,
+        }));
+        files.reverse();
+    });
+    assert!(waited <= 2 * SECOND, "{waited:?}");
+}
