@@ -60,7 +60,6 @@ def expect_that_it_keeps_working(what, step, seconds):
         time.sleep(0.2)
 
 
-@known_issue("slow-lanes-take-all-of-a-servers-threads", sometimes=True)
 def test_a_client_that_sends_one_byte_on_each_lane_leaves_threads_for_others(lab):
     lab.up("--volumes=2", servers=1)
     address, credentials = lab.flag("storage-0", "--listen"), issue(lab, "--read", 1)
@@ -87,7 +86,6 @@ def test_a_client_that_sends_one_byte_on_each_lane_leaves_threads_for_others(lab
     expect_that_it_keeps_working("another client's write and read", save_and_read, 40)
 
 
-@known_issue("unsent-frames-hang-a-volumes-appends")
 def test_frames_that_a_guest_never_sends_do_not_hold_up_appends(lab):
     lab.up("--volumes=2")
     logs = [os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in lab.paths("log")]
@@ -149,7 +147,6 @@ def test_a_guest_cannot_keep_a_deleted_files_space_in_use(lab):
     )
 
 
-@known_issue("connections-defeat-revocation")
 def test_a_client_that_opens_all_the_connections_it_can_is_revoked(lab):
     lab.up(mounts=0)
     credentials = issue(lab, "--read", 0)

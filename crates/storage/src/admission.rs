@@ -59,7 +59,7 @@ pub struct Admitted<'a> {
 impl Admission {
     /// Counts the calling thread towards `share`, or returns `None` if the share is full. It never waits.
     pub fn admit<'a>(&'a self, share: &'a Share, sender: &Peer) -> Option<Admitted<'a>> {
-        self.admit_as(share, sender.scope.is_limited().then_some(sender.id))
+        self.admit_as(share, sender.limited_id())
     }
 
     fn admit_as<'a>(&'a self, share: &'a Share, limited: Option<CredentialsId>) -> Option<Admitted<'a>> {

@@ -63,6 +63,13 @@ pub struct Peer {
     pub protocol_version: u16,
 }
 
+impl Peer {
+    /// The ID of the peer's credentials, if they are limited. A server counts what such a peer uses under that ID.
+    pub fn limited_id(&self) -> Option<CredentialsId> {
+        self.scope.is_limited().then_some(self.id)
+    }
+}
+
 /// This process's identity and socket options, which apply to every connection that it opens or accepts.
 #[derive(Clone, Debug)]
 pub struct Endpoint {

@@ -25,6 +25,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::encoding::{decode, encode};
 use crate::error::malformed;
+use crate::shares::{ClientConnections, CountedConnection};
 use crate::{Claims, Endpoint, Error, PROTOCOL_VERSION, Peer, RENEW, check_protocol_version};
 
 const MAGIC: &[u8; 6] = b"CATENA";
@@ -86,10 +87,17 @@ pub(crate) struct Established {
 }
 
 /// The kinds of connection that a listener accepts.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Offered {
     pub service: &'static str,
     pub lanes: bool,
+    pub connections: ClientConnections,
+}
+
+/// A connection that a listener has accepted.
+pub(crate) enum Accepted {
+    Control(Established, CountedConnection),
+    Lane(Established),
 }
 
 pub(crate) async fn dial(
@@ -163,7 +171,7 @@ pub(crate) async fn accept(
     endpoint: &Endpoint,
     mut socket: TcpStream,
     offer: Offered,
-) -> io::Result<(Established, Purpose)> {
+) -> io::Result<Accepted> {
     let address = socket.peer_addr()?;
     let credentials = &endpoint.credentials;
     socket.write_all(&greeting(credentials.cluster())).await?;
@@ -173,12 +181,18 @@ pub(crate) async fn accept(
     let Hello { protocol_version, purpose } = receive(&mut stream).await?;
     let peer = identify(&stream, address, protocol_version)?;
 
+    let mut counted = None;
     let terms = match &purpose {
         _ if !credentials.accepts(&peer) => {
             Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
         }
         Purpose::Control { service } if service == offer.service => {
-            Ok(Terms { encrypted: true, extra_ips: Vec::new() })
+            counted = offer.connections.count(&peer);
+            counted.is_some().then(|| Terms { encrypted: true, extra_ips: Vec::new() }).ok_or_else(|| {
+                warn_at_intervals(&format_args!("credentials {} have too many connections", peer.id));
+                "it has too many connections from clients with our credentials; raise its limit on open files"
+                    .into()
+            })
         }
         Purpose::Lane { encrypt } if offer.lanes => {
             Ok(Terms { encrypted: *encrypt || endpoint.encrypt_bulk, extra_ips: endpoint.extra_ips.clone() })
@@ -190,7 +204,11 @@ pub(crate) async fn accept(
     };
     send(&mut stream, &Acceptance { protocol_version: PROTOCOL_VERSION, terms: terms.clone() }).await?;
     let Terms { encrypted, extra_ips } = terms.map_err(malformed)?;
-    Ok((Established { stream, encrypted, peer, extra_ips }, purpose))
+    let established = Established { stream, encrypted, peer, extra_ips };
+    Ok(match counted {
+        Some(counted) => Accepted::Control(established, counted),
+        None => Accepted::Lane(established),
+    })
 }
 
 pub(crate) fn greeting(cluster: ClusterId) -> Vec<u8> {

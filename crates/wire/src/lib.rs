@@ -30,6 +30,7 @@ pub mod manager;
 pub mod meta;
 mod priority;
 mod protocol;
+mod shares;
 pub mod storage;
 #[cfg(test)]
 mod tests;

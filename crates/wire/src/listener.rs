@@ -18,8 +18,9 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered, Purpose};
+use crate::handshake::{self, Accepted, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered};
 use crate::lane::LaneServer;
+use crate::shares::ClientConnections;
 use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
 
 const BACKLOG: i32 = 4096;
@@ -80,7 +81,8 @@ impl Listener {
     }
 
     /// Accepts lanes too. Servers' lanes get up to `max_threads`, and everyone else's as many again, so
-    /// that clients cannot occupy the threads that their own writes need further down a chain.
+    /// that clients cannot occupy the threads that their own writes need further down a chain. Limited credentials
+    /// have a third such pool.
     pub fn with_lanes(self, handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
         Ok(Self { lanes: Some(LaneServer::start(handler, &self.endpoint.credentials, max_threads)?), ..self })
     }
@@ -123,7 +125,11 @@ async fn run<S: Service, H: Handler<S>>(
     dispatcher: Dispatcher<S, H>,
     lanes: Option<LaneServer>,
 ) {
-    let offer = Offered { service: S::NAME, lanes: lanes.is_some() };
+    let offer = Offered {
+        service: S::NAME,
+        lanes: lanes.is_some(),
+        connections: ClientConnections::new(lanes.is_some()),
+    };
     let credentials = endpoint.credentials.clone();
     let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
     let mut connections = JoinSet::new();
@@ -134,12 +140,14 @@ async fn run<S: Service, H: Handler<S>>(
         tokio::select! {
             socket = next_socket(&sockets, full_until) => handshakes.begin(socket),
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
-                (Ok(Some((established, Purpose::Control { .. }))), _) => {
-                    let Established { stream, peer, .. } = established;
+                (Ok(Some(Accepted::Control(Established { stream, peer, .. }, counted))), _) => {
                     let (serve, credentials) = (dispatcher.clone().serve(stream, peer), credentials.clone());
-                    connections.spawn(while_accepted(credentials, peer, serve));
+                    connections.spawn(async move {
+                        while_accepted(credentials, peer, serve).await;
+                        drop(counted);
+                    });
                 }
-                (Ok(Some((established, Purpose::Lane { .. }))), Some(lanes)) => {
+                (Ok(Some(Accepted::Lane(established))), Some(lanes)) => {
                     let peer = established.peer;
                     if let Err(error) = Lane::new(established).and_then(|lane| lanes.add(lane)) {
                         tracing::warn!(peer = %peer.address, %error, "cannot serve a lane");
@@ -188,7 +196,7 @@ async fn next_socket(listeners: &[TcpListener], not_before: Option<Instant>) -> 
 struct Handshakes {
     endpoint: Endpoint,
     offer: Offered,
-    tasks: JoinSet<Option<(Established, Purpose)>>,
+    tasks: JoinSet<Option<Accepted>>,
     by_age: VecDeque<(Instant, AbortHandle)>,
 }
 
@@ -206,7 +214,7 @@ impl Handshakes {
         {
             oldest.abort();
         }
-        let (endpoint, offer) = (self.endpoint.clone(), self.offer);
+        let (endpoint, offer) = (self.endpoint.clone(), self.offer.clone());
         let task = self.tasks.spawn(async move {
             let peer = socket.peer_addr().ok()?;
             let outcome =

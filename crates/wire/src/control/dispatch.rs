@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, FrameHeader, Kind, Outbox};
+use super::frame_budget::{FrameBudget, FramePermit};
 use super::{Handler, MAX_CALLS, Service};
 use crate::Peer;
 use crate::encoding::{DecodeError, decode};
@@ -22,16 +23,17 @@ use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::{Stream, warn_at_intervals};
 
-/// Frames above this size draw on a budget that all connections share, until they have been handled.
+/// Frames above this size draw on a budget that connections share, until they have been handled.
 pub const LARGE_FRAME_BYTES: usize = 64 << 10;
-/// The memory that a listener allows for large frames, over all its connections.
+/// The memory that a listener allows for the large frames of all unlimited credentials, and again for those of each
+/// limited credentials file.
 pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Dispatcher<S, H> {
     handler: Arc<H>,
-    budget: Arc<Semaphore>,
+    budget: Arc<FrameBudget>,
     service: PhantomData<S>,
 }
 
@@ -43,12 +45,12 @@ impl<S, H> Clone for Dispatcher<S, H> {
 
 struct Body {
     bytes: Vec<u8>,
-    budget: Option<OwnedSemaphorePermit>,
+    budget: FramePermit,
 }
 
 impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     pub fn new(handler: Arc<H>) -> Self {
-        let budget = Semaphore::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES));
+        let budget = FrameBudget::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES));
         Self { handler, budget: budget.into(), service: PhantomData }
     }
 
@@ -71,7 +73,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         let permits = Arc::new(Semaphore::new(MAX_CALLS));
         loop {
             let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await?;
-            let body = self.read_body(&mut stream, header.length, &outbox).await?;
+            let body = self.read_body(&mut stream, &peer, header.length, &outbox).await?;
             match header.kind {
                 Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
                 Kind::Message => {
@@ -96,6 +98,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     async fn read_body(
         &self,
         stream: &mut ReadHalf<Stream>,
+        peer: &Peer,
         length: usize,
         outbox: &Outbox,
     ) -> io::Result<Body> {
@@ -104,10 +107,10 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             stream.read_exact(&mut bytes).await.map(|_| Body { bytes, budget })
         };
         if length <= LARGE_FRAME_BYTES {
-            return read(None).await;
+            return read(FramePermit::default()).await;
         }
         let read_within_budget = async {
-            let budget = self.budget.clone().acquire_many_owned(length as u32).await.ok();
+            let budget = self.budget.take(peer, length).await;
             timeout(LARGE_FRAME_TIMEOUT, read(budget)).await?
         };
         // The caller's pings are stuck behind this frame, so send pongs unasked to show that we are alive.
@@ -125,7 +128,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         peer: Peer,
         call: u64,
         request: S::Request,
-        budget: Option<OwnedSemaphorePermit>,
+        budget: FramePermit,
         permit: OwnedSemaphorePermit,
         outbox: Outbox,
     ) {

@@ -4,6 +4,7 @@ mod caller;
 mod check_in;
 mod dispatch;
 mod frame;
+mod frame_budget;
 mod leader;
 mod race;
 

@@ -17,10 +17,15 @@ const EXPIRED_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Keys>>>) -> std::io::Result<()> {
     let run = move || {
         let mut warner = ExpiryWarner::new(path.clone());
+        let mut was_readable = true;
         loop {
             std::thread::sleep(POLL_INTERVAL);
             let Some(keys) = keys.upgrade() else { return };
-            if let Some(pem) = read(&path).ok().filter(|pem| *pem != seen) {
+            let pem = read(&path);
+            if let (true, Err(error)) = (std::mem::replace(&mut was_readable, pem.is_ok()), &pem) {
+                tracing::warn!("keeping the old credentials, and any old list of revoked ones: {error}");
+            }
+            if let Some(pem) = pem.ok().filter(|pem| *pem != seen) {
                 match replace_keys(&path, &pem, &keys) {
                     Ok(expiry) => tracing::info!(path = %path.display(), %expiry, "renewed the credentials"),
                     Err(error) => tracing::error!("keeping the old credentials: {error}"),

@@ -5,8 +5,12 @@
 //!
 //! Parked lanes may take only a part of the process's descriptors, since a drive that cannot open a file fails.
 //! Beyond that, those that have been parked longest are closed, and their owners open others when they need to.
+//!
+//! A lane has a thread from the first byte of a request, for as long as its peer cares to take. So limited credentials
+//! have threads of their own, and each file a [share](crate::shares) of those. A lane whose file has used up its share
+//! stays parked, until one of that file's threads is free.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -16,11 +20,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
-use rustix::process::{Resource, getrlimit};
 
 use super::Lane;
 use crate::encoding::DecodeError;
-use crate::{Credentials, Role};
+use crate::shares::{Shares, max_descriptors};
+use crate::{Credentials, CredentialsId, Role};
 
 /// How long a thread waits for a lane's next request before it parks the lane.
 const LINGER: Duration = Duration::from_millis(20);
@@ -39,6 +43,7 @@ pub trait LaneHandler: Send + Sync + 'static {
 /// Dropping it closes the parked lanes, and the others after their current request.
 pub struct LaneServer {
     for_servers: Arc<LaneThreads>,
+    for_limited: Arc<LaneThreads>,
     for_others: Arc<LaneThreads>,
 }
 
@@ -48,17 +53,16 @@ impl LaneServer {
         credentials: &Credentials,
         max_threads: usize,
     ) -> io::Result<Self> {
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let for_servers =
-            LaneThreads::new(handler.clone(), credentials.clone(), max_threads, descriptors / 8)?;
-        Ok(Self {
-            for_servers,
-            for_others: LaneThreads::new(handler, credentials.clone(), max_threads, descriptors / 2)?,
-        })
+        let start = |divisor| LaneThreads::new(handler.clone(), credentials.clone(), max_threads, divisor);
+        Ok(Self { for_servers: start(8)?, for_limited: start(8)?, for_others: start(2)? })
     }
 
     pub fn add(&self, lane: Lane) -> io::Result<()> {
-        let threads = if lane.peer().role == Role::Server { &self.for_servers } else { &self.for_others };
+        let threads = match lane.peer() {
+            peer if peer.role == Role::Server => &self.for_servers,
+            peer if peer.scope.is_limited() => &self.for_limited,
+            _ => &self.for_others,
+        };
         threads.park(lane)?;
         threads.keep_one_waiting();
         Ok(())
@@ -68,6 +72,7 @@ impl LaneServer {
 impl Drop for LaneServer {
     fn drop(&mut self) {
         self.for_servers.stop();
+        self.for_limited.stop();
         self.for_others.stop();
     }
 }
@@ -77,7 +82,8 @@ struct LaneThreads {
     handler: Arc<dyn LaneHandler>,
     credentials: Credentials,
     max_threads: usize,
-    max_parked: usize,
+    /// The parked lanes may take the process's descriptors divided by this.
+    descriptors_divisor: usize,
     epoll: OwnedFd,
     stop: OwnedFd,
     state: Mutex<State>,
@@ -86,6 +92,11 @@ struct LaneThreads {
 #[derive(Default)]
 struct State {
     parked: HashMap<u64, (Instant, Lane)>,
+    /// The keys of the parked lanes that have a request, and wait for a thread of their credentials' share. Each is
+    /// under the time at which it was parked.
+    queued: BTreeMap<CredentialsId, BTreeSet<(Instant, u64)>>,
+    /// The threads that each limited credentials file has.
+    shares: Shares,
     threads: usize,
     /// Threads that have no lane.
     waiting: usize,
@@ -98,7 +109,39 @@ impl State {
         let mut by_age: Vec<_> = self.parked.iter().map(|(&key, &(since, _))| (since, key)).collect();
         by_age.sort_unstable();
         by_age.truncate(by_age.len().div_ceil(8));
-        by_age.iter().filter_map(|(_, key)| Some(self.parked.remove(key)?.1)).collect()
+        by_age.iter().filter_map(|&(_, key)| self.unpark(key)).collect()
+    }
+
+    fn unpark(&mut self, key: u64) -> Option<Lane> {
+        let (since, lane) = self.parked.remove(&key)?;
+        if let Some(queued) = self.queued.get_mut(&lane.peer.id) {
+            queued.remove(&(since, key));
+        }
+        self.queued.retain(|_, queued| !queued.is_empty());
+        Some(lane)
+    }
+
+    /// Takes a parked lane on which a request has arrived, or queues it if its credentials have their share of threads.
+    fn take_or_queue(&mut self, key: u64, max_threads: usize) -> Option<Lane> {
+        let (since, lane) = self.parked.get(&key)?;
+        // Lanes that have a thread take descriptors too.
+        let limit = || max_threads.min(max_descriptors() / 8);
+        match lane.peer.limited_id() {
+            Some(id) if !self.shares.try_take(id, limit()) => {
+                self.queued.entry(id).or_default().insert((*since, key));
+                None
+            }
+            _ => self.unpark(key),
+        }
+    }
+
+    /// For a thread that has finished with a lane of these credentials: their next queued lane, if there is one.
+    fn take_queued(&mut self, id: CredentialsId) -> Option<Lane> {
+        let Some(&(_, key)) = self.queued.get(&id).and_then(BTreeSet::first) else {
+            self.shares.give_back(id);
+            return None;
+        };
+        self.unpark(key)
     }
 }
 
@@ -107,7 +150,7 @@ impl LaneThreads {
         handler: Arc<dyn LaneHandler>,
         credentials: Credentials,
         max_threads: usize,
-        max_parked: usize,
+        descriptors_divisor: usize,
     ) -> io::Result<Arc<Self>> {
         let (epoll, stop) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
@@ -115,7 +158,7 @@ impl LaneThreads {
             handler,
             credentials,
             max_threads,
-            max_parked,
+            descriptors_divisor,
             epoll,
             stop,
             state: Mutex::default(),
@@ -126,17 +169,19 @@ impl LaneThreads {
         let mut state = self.state.lock();
         state.stopped = true;
         state.parked.clear();
+        state.queued.clear();
         let _ = rustix::io::write(&self.stop, &1u64.to_ne_bytes());
     }
 
     fn park(&self, lane: Lane) -> io::Result<()> {
-        let key = lane.as_fd().as_raw_fd() as u64;
+        let (key, max_parked) =
+            (lane.as_fd().as_raw_fd() as u64, max_descriptors() / self.descriptors_divisor);
         let mut state = self.state.lock();
         if !state.stopped {
             epoll::add(&self.epoll, &lane, EventData::new_u64(key), EventFlags::IN | EventFlags::ONESHOT)?;
             state.parked.insert(key, (Instant::now(), lane));
         }
-        let _closed_without_the_lock = (state.parked.len() > self.max_parked).then(|| state.take_oldest());
+        let _closed_without_the_lock = (state.parked.len() > max_parked).then(|| state.take_oldest());
         drop(state);
         Ok(())
     }
@@ -162,9 +207,14 @@ impl LaneThreads {
         crate::priority::reset_priority();
         while let Some(lane) = self.next_lane() {
             self.keep_one_waiting();
-            let peer = lane.peer().address;
-            if let Err(error) = self.serve(lane) {
-                tracing::debug!(%peer, %error, "closed a lane");
+            let mut next = Some(lane);
+            while let Some(lane) = next {
+                let peer = lane.peer();
+                let _ = epoll::delete(&self.epoll, &lane);
+                if let Err(error) = self.serve(lane) {
+                    tracing::debug!(peer = %peer.address, %error, "closed a lane");
+                }
+                next = peer.limited_id().and_then(|id| self.state.lock().take_queued(id));
             }
             self.state.lock().waiting += 1;
         }
@@ -177,10 +227,8 @@ impl LaneThreads {
             let woken = epoll::wait(&self.epoll, &mut events, Some(&IDLE_THREAD_LIFETIME));
             let key = woken.ok().and_then(|(events, _)| Some(events.first()?.data.u64()));
             let mut state = self.state.lock();
-            if let Some((_, lane)) = key.and_then(|key| state.parked.remove(&key)) {
+            if let Some(lane) = key.and_then(|key| state.take_or_queue(key, self.max_threads)) {
                 state.waiting -= 1;
-                drop(state);
-                let _ = epoll::delete(&self.epoll, &lane);
                 return Some(lane);
             }
             if state.stopped || state.waiting > 1 {
@@ -205,7 +253,7 @@ impl LaneThreads {
                 return Err(error);
             }
             let more = lane.transport.holds_received_bytes()
-                || (self.can_linger() && lane.readable_within(LINGER) && !self.state.lock().stopped);
+                || (self.can_linger(&lane) && lane.readable_within(LINGER) && !self.state.lock().stopped);
             if !more {
                 return self.park(lane);
             }
@@ -213,7 +261,8 @@ impl LaneThreads {
     }
 
     /// With no thread to spare, a lane is parked after each request, so that lanes are served in the order of arrival.
-    fn can_linger(&self) -> bool {
-        self.state.lock().waiting > 0
+    fn can_linger(&self, lane: &Lane) -> bool {
+        let state = self.state.lock();
+        state.waiting > 0 && !state.queued.contains_key(&lane.peer.id)
     }
 }
