@@ -171,7 +171,6 @@ def bytes_written_by(pid):
     return int(re.search(r"wchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
 
 
-@known_issue("made-up-layout-harms-the-cluster")
 def test_a_made_up_layout_neither_aborts_fsck_nor_causes_endless_deletions(lab):
     lab.up("--volumes=2", mounts=0)
     credentials, name = issue(lab, "--write", 1), list(b"file")

@@ -18,6 +18,8 @@ use crate::cluster::{ATTEMPT_TIMEOUT, Address, TIMEOUT};
 use crate::terminal::{Output, bytes, plural, printable, table};
 
 /// The text shows this many of a chain's chunks. The JSON has them all.
+/// 64 TiB. A client can make up a layout with more chunks than there is memory to list.
+const MAX_CHUNKS: u64 = 1 << 24;
 const SHOWN_CHUNKS: usize = 4;
 
 #[derive(clap::Args)]
@@ -79,6 +81,9 @@ pub fn run(options: &Options) -> Result<()> {
     };
     if let Some(index) = options.offset.map(|offset| offset / u64::from(CHUNK_BYTES)) {
         layout = layout.slice(index..index + 1);
+    }
+    if layout.chunk_count() > MAX_CHUNKS {
+        bail!("{}: it has {} chunks; choose one with --offset", cannot(), layout.chunk_count());
     }
     let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
     chunks.wait_for_table(Deadline::within(TIMEOUT))?;

@@ -1,10 +1,12 @@
 //! Deletes chunks in the background.
 //!
 //! Most garbage is *listed*: the commit that unbinds a chunk records it, and it is deleted within moments.
+//! The chunks of a large record are looked for on each chain, so that one which a client made up costs no deletions.
 //! The rest are *unreferenced* chunks that no commit ever recorded: the work of a writer that died, a hedged
 //! write that landed late, a deleted file's fences. A sweep finds those by reading the chains' indexes: at
 //! once for a file whose writer was lost, and slowly for the whole volume.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,10 +14,11 @@ use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::{Deadline, Error};
-use catena_types::{ChainId, ChunkId, Epoch, InodeId};
+use catena_types::{ChainId, ChunkId, Epoch, InodeId, Place};
 use catena_wire::meta::VolumeId;
 
 use crate::term::Term;
+use crate::tree::Garbage;
 use crate::volume::GarbageCursor;
 use crate::worker::in_parallel;
 
@@ -49,12 +52,29 @@ impl Collector {
     /// Cycles through the listed garbage, skipping failures, so that a chain that is down does not hold up
     /// the others.
     fn delete_listed(&self) {
-        let mut cursor = GarbageCursor::default();
+        let (mut cursor, mut unsearched) = (GarbageCursor::default(), BTreeMap::new());
+        while self.term.chunks.wait_for_table(Deadline::within(TIMEOUT)).is_err() && self.pause(IDLE_PAUSE) {}
         while !self.term.has_ended() {
-            let page = self.term.with_volume(|volume| volume.garbage(cursor, PAGE_CHUNKS));
+            let chain_count = self.term.chunks.chain_count();
+            let page = self.term.with_volume(|volume| {
+                volume.record_chain_count(chain_count);
+                volume.garbage(cursor, PAGE_CHUNKS)
+            });
+            if let Some((number, garbage)) = page.large.filter(|_| self.term.confirm()) {
+                let chains = unsearched.remove(&number).unwrap_or_else(|| self.chains());
+                let search = |&chain: &ChainId| (!self.delete_found(chain, &garbage)).then_some(chain);
+                let failed = Vec::from_iter(in_parallel(&chains, THREADS, search).into_iter().flatten());
+                if failed.is_empty() {
+                    self.term.with_volume(|volume| volume.collected_large(number));
+                } else {
+                    unsearched.insert(number, failed);
+                }
+            }
             if !page.chunks.is_empty() && self.term.confirm() {
-                let delete =
-                    |&listed: &(u64, ChainId, ChunkId)| self.delete(listed.1, listed.2).then_some(listed);
+                // A chain that does not exist has no chunk.
+                let delete = |&listed @ (_, chain, chunk): &(u64, ChainId, ChunkId)| {
+                    (chain.0 >= chain_count || self.delete(chain, chunk)).then_some(listed)
+                };
                 let mut deleted: Vec<_> =
                     in_parallel(&page.chunks, THREADS, delete).into_iter().flatten().collect();
                 deleted.sort_unstable();
@@ -65,6 +85,26 @@ impl Collector {
                 sleep(IDLE_PAUSE);
             }
         }
+    }
+
+    /// Deletes those chunks of a garbage record that a chain has. Returns whether none is left there.
+    fn delete_found(&self, chain: ChainId, Garbage { inode, chunks }: &Garbage) -> bool {
+        let share = chunks.chunk_count() / u64::from(self.term.chunks.chain_count());
+        let limit = (2 * share).min(PAGE_CHUNKS as u64) as u32;
+        let is_named = |chunk: &ChunkId| {
+            chunk.inode == *inode
+                && chunks.place(chunk.index) == Some(Place { generation: chunk.generation, chain })
+        };
+        let mut after = Some(ChunkId { inode: *inode, generation: 0, index: 0 });
+        while after.is_some_and(|chunk| chunk.inode == *inode) {
+            let list = || self.term.chunks.list(chain, after, limit, Deadline::within(TIMEOUT)).ok();
+            let Some(found) = self.can_delete_from(chain).then(list).flatten() else { return false };
+            after = found.last().copied();
+            if !found.into_iter().filter(is_named).all(|chunk| self.delete(chain, chunk)) {
+                return false;
+            }
+        }
+        true
     }
 
     fn sweep_files(&self) {
@@ -105,16 +145,18 @@ impl Collector {
         }
     }
 
+    fn can_delete_from(&self, chain: ChainId) -> bool {
+        !self.term.has_ended()
+            && self.term.chunks.chain(chain).is_some_and(|chain| chain.takes_writes() || chain.abandoned)
+    }
+
     fn delete(&self, chain: ChainId, chunk: ChunkId) -> bool {
-        let chunks = &self.term.chunks;
-        if self.term.has_ended()
-            || chunks.chain(chain).is_none_or(|chain| !chain.takes_writes() && !chain.abandoned)
-        {
+        if !self.can_delete_from(chain) {
             return false;
         }
         let deadline = Deadline::within(TIMEOUT).without_waiting_for_copies();
         let failed = |error: &Error| tracing::debug!(%chain, %chunk, %error, "cannot delete a chunk yet");
-        chunks.delete(chain, chunk, Epoch(u64::MAX), deadline).inspect_err(failed).is_ok()
+        self.term.chunks.delete(chain, chunk, Epoch(u64::MAX), deadline).inspect_err(failed).is_ok()
     }
 
     fn chains(&self) -> Vec<ChainId> {

@@ -2,19 +2,35 @@
 //!
 //! Live files and preserved versions both count. A chunk that several of them share is listed once, under the inode that
 //! it was written for.
+//!
+//! A layout is only what a client says it has written. So time and memory depend on the runs and on the chunks that
+//! exist, and never on the number of chunks that are named.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
 
 use catena_types::{ChainId, ChunkId, InodeId, Run};
+use catena_wire::meta::VolumeId;
+use parking_lot::Mutex;
 
 use crate::tree::{Contents, Tree};
+
+const PAGE_WORDS: usize = 64;
+const PAGE_BITS: u128 = PAGE_WORDS as u128 * 64;
+const SHARDS: usize = 32;
+/// A run yields as many unseen chunks as there are seen ones before them, and this many more.
+const MIN_UNSEEN_PER_RUN: u64 = 16;
+/// How many unseen chunks a volume's runs may yield beyond that.
+const SPARE_UNSEEN_PER_VOLUME: u64 = 1 << 14;
+
+type Pages = BTreeMap<u128, Box<[u64; PAGE_WORDS]>>;
 
 #[derive(Default)]
 pub struct Expected {
     /// In the order of inodes, generations and indexes, each with the number of its first bit.
-    runs: Vec<(InodeId, Run, u64)>,
-    bits: u64,
-    seen: Vec<AtomicU64>,
+    runs: Vec<(InodeId, Run, u128)>,
+    bits: u128,
+    /// The pages in which any bit is set, by their numbers.
+    seen: [Mutex<Pages>; SHARDS],
 }
 
 impl Expected {
@@ -37,10 +53,9 @@ impl Expected {
             let start = last.map_or(0, |(_, last, _)| last.indexes.end).max(run.indexes.start);
             if start < run.indexes.end {
                 self.runs.push((inode, Run { indexes: start..run.indexes.end, ..run.clone() }, self.bits));
-                self.bits += run.indexes.end - start;
+                self.bits += u128::from(run.indexes.end - start);
             }
         }
-        self.seen.resize_with(self.bits.div_ceil(64) as usize, AtomicU64::default);
     }
 
     /// Whether the chunk is expected on this chain.
@@ -50,24 +65,43 @@ impl Expected {
 
     /// Returns whether it was expected on this chain.
     pub fn see(&self, chain: ChainId, chunk: ChunkId) -> bool {
-        self.find(chain, chunk).map(|(word, mask)| word.fetch_or(mask, Relaxed)).is_some()
+        let Some((page, word, mask)) = self.find(chain, chunk).map(position_of) else { return false };
+        self.shard(page).lock().entry(page).or_insert_with(|| Box::new([0; PAGE_WORDS]))[word] |= mask;
+        true
     }
 
-    pub fn unseen(&self) -> impl Iterator<Item = (ChainId, ChunkId)> {
-        self.runs.iter().flat_map(move |(inode, run, first)| {
-            run.indexes.clone().zip(*first..).filter_map(move |(index, number)| {
-                let (word, mask) = self.bit(number);
-                let place = (word.load(Relaxed) & mask == 0).then(|| run.place(index))?;
-                Some((place.chain, place.chunk(*inode, index)))
-            })
-        })
+    /// The chunks that have not been seen. Of a long run that is mostly unseen, it may yield only the first.
+    pub fn unseen(&self) -> Vec<(ChainId, ChunkId)> {
+        let (mut unseen, mut spares) = (Vec::new(), BTreeMap::new());
+        for (inode, run, first) in &self.runs {
+            let spare = spares.entry(VolumeId::of(*inode).0).or_insert(SPARE_UNSEEN_PER_VOLUME);
+            let mut allowed = MIN_UNSEEN_PER_RUN;
+            for (index, bit) in run.indexes.clone().zip(*first..) {
+                if self.is_seen(bit) {
+                    allowed += 1;
+                    continue;
+                }
+                let left = if allowed > 0 { &mut allowed } else { &mut *spare };
+                let Some(less) = left.checked_sub(1) else { break };
+                *left = less;
+                let place = run.place(index);
+                unseen.push((place.chain, place.chunk(*inode, index)));
+            }
+        }
+        unseen
     }
 
-    fn find(
-        &self,
-        chain: ChainId,
-        ChunkId { inode, generation, index }: ChunkId,
-    ) -> Option<(&AtomicU64, u64)> {
+    fn is_seen(&self, bit: u128) -> bool {
+        let (page, word, mask) = position_of(bit);
+        self.shard(page).lock().get(&page).is_some_and(|words| words[word] & mask != 0)
+    }
+
+    fn shard(&self, page: u128) -> &Mutex<Pages> {
+        &self.seen[page as usize % SHARDS]
+    }
+
+    /// The number of the chunk's bit.
+    fn find(&self, chain: ChainId, ChunkId { inode, generation, index }: ChunkId) -> Option<u128> {
         let position = self.runs.partition_point(|(of, run, _)| {
             (*of, run.generation, run.indexes.end) <= (inode, generation, index)
         });
@@ -75,10 +109,11 @@ impl Expected {
         let is_named = (*of, run.generation) == (inode, generation)
             && run.indexes.contains(&index)
             && run.place(index).chain == chain;
-        is_named.then(|| self.bit(first + index - run.indexes.start))
+        is_named.then(|| first + u128::from(index - run.indexes.start))
     }
+}
 
-    fn bit(&self, number: u64) -> (&AtomicU64, u64) {
-        (&self.seen[(number / 64) as usize], 1 << (number % 64))
-    }
+/// A bit's page, its word in that page, and its mask.
+fn position_of(bit: u128) -> (u128, usize, u64) {
+    (bit / PAGE_BITS, (bit % PAGE_BITS / 64) as usize, 1 << (bit % 64))
 }

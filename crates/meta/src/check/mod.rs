@@ -74,7 +74,8 @@ pub struct Finding {
     pub path: Option<String>,
     /// For damaged chunks: further paths that read them, as hard links, in snapshots, or as restored files.
     pub other_paths: Vec<String>,
-    /// For flaws in chunks: how many have it, and the first that was found.
+    /// For flaws in chunks: how many have it, and the first that was found. If most of a large file is missing, not
+    /// all of its chunks are counted.
     pub chunks: u64,
     pub example: Option<Site>,
 }
@@ -134,9 +135,8 @@ impl Check<'_> {
             results.report.inodes += state.tree.inodes.len() as u64;
         }
         let unnamed = self.scan_chains(&expected, &mut results);
-        let unseen = Vec::from_iter(
-            expected.unseen().filter(|(chain, _)| !results.report.unchecked.contains_key(chain)),
-        );
+        let mut unseen = expected.unseen();
+        unseen.retain(|(chain, _)| !results.report.unchecked.contains_key(chain));
         drop(expected);
 
         for &volume in self.volumes {
@@ -225,7 +225,8 @@ impl Check<'_> {
     ) -> BTreeSet<Suspect> {
         let inspector = self.inspector();
         let answers = in_parallel(suspects, THREADS, |&(chain, chunk)| {
-            ((chain, chunk), inspector.exists(chain, chunk))
+            let is_made_up = chain.0 >= self.chunks.chain_count();
+            ((chain, chunk), if is_made_up { Ok(false) } else { inspector.exists(chain, chunk) })
         });
         let mut chosen = BTreeSet::new();
         for (suspect, answer) in answers {

@@ -40,7 +40,7 @@ pub fn find_damage(
     let shortened =
         shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
 
-    let missing = search.expected.unseen().map(|(_, chunk)| chunk);
+    let missing = search.expected.unseen().into_iter().map(|(_, chunk)| chunk);
     let damaged = BTreeSet::from_iter(missing.chain(shortened.iter().map(|&(_, chunk)| chunk)));
     let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
     for (chain, ChunkId { inode, index, .. }) in shortened {

@@ -18,6 +18,8 @@ use crate::tree::{Change, Garbage, Tree};
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REMOVED_PER_TICK: usize = 4096;
+/// A garbage record is large if it has more chunks than this for each chain of the cluster.
+const MAX_LISTED_PER_CHAIN: u64 = 4;
 
 /// A position among the chunks that wait to be deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +33,9 @@ pub struct GarbageCursor {
 pub struct GarbagePage {
     /// The chunks in the order of their garbage records, each with its record's number.
     pub chunks: Vec<(u64, ChainId, ChunkId)>,
+    /// A record that has too many chunks to list, and its number. A layout is only what a client says it has
+    /// written, so it is the chains that are asked which of those chunks exist.
+    pub large: Option<(u64, Garbage)>,
     /// `None` at the end.
     pub next: Option<GarbageCursor>,
 }
@@ -46,13 +51,21 @@ pub struct Cleanup {
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
     needs_sweep: BTreeSet<InodeId>,
+    /// The most chunks in a garbage record that is not large.
+    max_listed: u64,
 }
 
 impl Cleanup {
     /// Queues every unlinked inode. One that turns out to be held is skipped when its time comes.
     pub fn new(tree: &Tree, now: Moment) -> Self {
         let unused = tree.orphans.iter().map(|&inode| (now, inode)).collect();
-        Self { unused, inherited: tree.orphans.clone(), reminded: now, needs_sweep: BTreeSet::new() }
+        Self {
+            unused,
+            inherited: tree.orphans.clone(),
+            reminded: now,
+            needs_sweep: BTreeSet::new(),
+            max_listed: u64::MAX,
+        }
     }
 
     pub fn request_sweep(&mut self, inode: InodeId) {
@@ -61,11 +74,20 @@ impl Cleanup {
 }
 
 impl Volume {
+    /// Records how many chains the cluster has. Until then no garbage record counts as large.
+    pub fn record_chain_count(&mut self, chains: u32) {
+        self.cleanup.max_listed = MAX_LISTED_PER_CHAIN * u64::from(chains);
+    }
+
     /// Lists up to `limit` chunks that wait to be deleted. They may be deleted once a [`Self::barrier`] has
     /// passed.
     pub fn garbage(&self, from: GarbageCursor, limit: usize) -> GarbagePage {
         let mut page = GarbagePage::default();
         for (&number, garbage) in self.tree.garbage.range(from.number..) {
+            if garbage.chunks.chunk_count() > self.cleanup.max_listed {
+                page.large = Some((number, garbage.clone()));
+                return GarbagePage { next: Some(GarbageCursor { number: number + 1, index: 0 }), ..page };
+            }
             let first = if number == from.number { from.index } else { 0 };
             for (index, place) in garbage.chunks.slice(first..u64::MAX).places() {
                 if page.chunks.len() == limit {
@@ -85,6 +107,11 @@ impl Volume {
             deleted.iter().for_each(|(_, _, chunk)| garbage.chunks.unbind(chunk.index..chunk.index + 1));
             self.change(Change::Garbage { number, garbage: (!garbage.chunks.is_empty()).then_some(garbage) });
         }
+    }
+
+    /// Removes a large garbage record, none of whose chunks is left on any chain.
+    pub fn collected_large(&mut self, number: u64) {
+        self.change(Change::Garbage { number, garbage: None });
     }
 
     /// Whether a chunk that was found on a chain may be deleted, once a [`Self::barrier`] has passed.
