@@ -43,7 +43,6 @@ def peak_memory_mib(pid):
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
 
 
-@known_issue("deep-tree-makes-status-exhaust-meta")
 def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(lab):
     lab.up(mounts=1)
     (home := lab.path(0, "home")).mkdir()

@@ -198,12 +198,7 @@ impl Tree {
 
     /// From the volume's root.
     pub fn path(&self, directory: InodeId, name: &[u8]) -> Name {
-        let above = |&(directory, _): &(InodeId, &[u8])| self.inodes[&directory].record.position();
-        let mut names: Vec<_> =
-            std::iter::successors(Some((directory, name)), above).map(|(_, name)| name).collect();
-        names.push(b"");
-        names.reverse();
-        names.join(&b'/')
+        self.path_within(paths::MAX_PATH_BYTES, directory, name)
     }
 
     pub fn entries_from(

@@ -1,4 +1,6 @@
 //! Finds the paths of the files that use certain chunks, in the live tree and in its snapshots.
+//!
+//! Any user can make a tree as deep as she likes. So a long path keeps only its last names, after `/...`.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +9,11 @@ use catena_wire::meta::Name;
 
 use super::views::View;
 use super::{Link, Tree, Version};
+
+/// The longest path that a system call takes.
+pub const MAX_PATH_BYTES: usize = 4096;
+/// An entry has a path in each snapshot. Those are shortened further, if need be, to about twice this in all.
+const MAX_BYTES_IN_SNAPSHOTS: usize = 2 << 20;
 
 /// A directory and a cookie.
 pub type EntryPosition = (InodeId, u64);
@@ -66,18 +73,25 @@ impl Tree {
     pub fn paths_at(
         &self,
         position @ (directory, cookie): EntryPosition,
-        is_wanted: impl Fn(&Contents) -> bool,
-    ) -> Vec<(Name, Contents<'_>)> {
+        is_wanted: impl Fn(&Contents) -> bool + Copy,
+    ) -> impl Iterator<Item = (Name, Contents<'_>)> {
         let link = self.entries.get(&position);
-        let live = link.and_then(|link| Some((link, self.live_contents(link.inode).filter(&is_wanted)?)));
-        let mut paths = Vec::from_iter(live.map(|(link, file)| (self.path(directory, &link.name), file)));
+        let live = link.and_then(|link| Some((link, self.live_contents(link.inode).filter(is_wanted)?)));
         let preserved = self.snapshots.entries.range((directory, cookie, 0)..=(directory, cookie, u64::MAX));
         // This test spares most entries a look at each snapshot.
-        if preserved.map(|(_, link)| link).chain(link).any(|link| self.was_ever(link, &is_wanted)) {
-            let snapshots = self.snapshots.holding(directory, cookie..);
-            paths.extend(snapshots.filter_map(|(id, _)| self.path_in(id, position, &is_wanted)));
-        }
-        paths
+        let was_wanted =
+            preserved.map(|(_, link)| link).chain(link).any(|link| self.was_ever(link, is_wanted));
+        let holding = was_wanted.then(|| self.snapshots.holding(directory, cookie..)).into_iter().flatten();
+        let snapshots = Vec::from_iter(holding.map(|(id, _)| id));
+        let max_bytes = MAX_PATH_BYTES.min(MAX_BYTES_IN_SNAPSHOTS / snapshots.len().max(1));
+        let in_snapshots =
+            snapshots.into_iter().filter_map(move |id| self.path_in(max_bytes, id, position, is_wanted));
+        live.map(|(link, file)| (self.path(directory, &link.name), file)).into_iter().chain(in_snapshots)
+    }
+
+    pub(super) fn path_within(&self, max_bytes: usize, directory: InodeId, name: &[u8]) -> Name {
+        let above = |&(directory, _): &(InodeId, &[u8])| self.inodes[&directory].record.position();
+        join_upwards(max_bytes, std::iter::successors(Some((directory, name)), above).map(|(_, name)| name))
     }
 
     fn live_contents(&self, inode: InodeId) -> Option<Contents<'_>> {
@@ -91,6 +105,7 @@ impl Tree {
 
     fn path_in(
         &self,
+        max_bytes: usize,
         id: u64,
         (directory, cookie): EntryPosition,
         is_wanted: impl Fn(&Contents) -> bool,
@@ -99,20 +114,34 @@ impl Tree {
         let entry = self.entry_of_view(&parent, cookie)?;
         let view = self.view(entry.inode)?;
         let file = Contents { inode: view.member, layout: view.layout, origins: self.origins_of_view(&view) };
-        is_wanted(&file).then(|| Some((self.path_of_view(parent, entry.name)?, file)))?
+        is_wanted(&file).then(|| (self.path_of_view(max_bytes, parent, entry.name), file))
     }
 
-    /// From the volume's root. `None` if the snapshot is damaged, so that its directories do not lead up to its root.
-    fn path_of_view<'tree>(&'tree self, mut directory: View<'tree>, name: &[u8]) -> Option<Name> {
-        let (snapshot, mut names) = (directory.snapshot, vec![name]);
-        while directory.inode != snapshot.root && names.len() as u64 <= snapshot.inodes {
-            let (parent, name) = directory.record.position()?;
-            names.push(name);
-            directory = self.view(self.snapshots.view_of(directory.snapshot_id, parent)?)?;
-        }
-        let root = self.path(snapshot.container, &snapshot.name);
-        names.push(&root);
-        names.reverse();
-        (directory.inode == snapshot.root).then(|| names.join(&b'/'))
+    /// From the volume's root. In a damaged snapshot, whose directories do not lead up to its root, names are missing.
+    fn path_of_view<'tree>(&'tree self, max_bytes: usize, directory: View<'tree>, name: &'tree [u8]) -> Name {
+        let root = self.path_within(max_bytes, directory.snapshot.container, &directory.snapshot.name);
+        let above = |(directory, _): &(View<'tree>, &[u8])| {
+            let (parent, name) =
+                directory.record.position().filter(|_| directory.inode != directory.snapshot.root)?;
+            Some((self.view(self.snapshots.view_of(directory.snapshot_id, parent)?)?, name))
+        };
+        let names = std::iter::successors(Some((directory, name)), above).map(|(_, name)| name);
+        [root, join_upwards(max_bytes, names)].concat()
     }
+}
+
+/// Makes a path of names that come last first, taking only as many as fit.
+fn join_upwards<'name>(max_bytes: usize, upwards: impl Iterator<Item = &'name [u8]>) -> Name {
+    let (mut names, mut bytes) = (Vec::new(), 0);
+    for name in upwards {
+        bytes += 1 + name.len();
+        if bytes > max_bytes {
+            names.push(&b"..."[..]);
+            break;
+        }
+        names.push(name);
+    }
+    names.push(b"");
+    names.reverse();
+    names.join(&b'/')
 }

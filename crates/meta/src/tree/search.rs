@@ -22,7 +22,7 @@ impl Tree {
         let mut paths = Vec::new();
         let next = self.search(from, |position| {
             let known = paths.len();
-            paths.extend(self.paths_at(position, is_wanted).into_iter().map(|(path, _)| path));
+            paths.extend(self.paths_at(position, is_wanted).map(|(path, _)| path));
             paths[known..].iter().map(Vec::len).sum()
         });
         Reply::FilesOnChains { paths, next }
@@ -42,7 +42,7 @@ impl Tree {
             let is_wanted = |&Contents { inode, .. }: &Contents| {
                 inodes.contains(&inode) && (live == Some(inode) || !is_linked(&inode))
             };
-            let first = self.paths_at(position, is_wanted).into_iter().next();
+            let first = self.paths_at(position, is_wanted).next();
             paths.extend(first.map(|(path, file)| (file.inode, path)));
             paths[known..].iter().map(|(_, path)| path.len()).sum()
         });
