@@ -24,7 +24,6 @@ def take_snapshots(lab, directory, count, user=None):
     return count
 
 
-@known_issue("one-user-takes-all-snapshots")
 def test_root_can_take_a_snapshot_after_a_user_has_taken_all_she_can(lab):
     lab.up(mounts=1)
     homes = [lab.path(0, f"home-{number}") for number in range(8)]

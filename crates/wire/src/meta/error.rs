@@ -146,7 +146,7 @@ pub enum Error {
     SnapshotsNameTaken,
     /// The directory or its volume has the maximum number of snapshots.
     #[error(
-        "too many snapshots: a directory may have {MAX_SNAPSHOTS_PER_DIRECTORY} and a volume {MAX_SNAPSHOTS_PER_VOLUME}; delete some"
+        "too many snapshots: a directory may have {MAX_SNAPSHOTS_PER_DIRECTORY} and a volume {MAX_SNAPSHOTS_PER_VOLUME}, and a user half of what others have left; delete some"
     )]
     TooManySnapshots,
     /// The cluster's format level is too low for the feature.
@@ -173,7 +173,7 @@ pub enum Error {
     NoSchedule,
     /// The directory or its volume has the maximum number of schedules.
     #[error(
-        "too many schedules: a directory may have {MAX_SCHEDULES_PER_DIRECTORY} and a volume {MAX_SCHEDULES_PER_VOLUME}"
+        "too many schedules: a directory may have {MAX_SCHEDULES_PER_DIRECTORY} and a volume {MAX_SCHEDULES_PER_VOLUME}, and a user half of what others have left"
     )]
     TooManySchedules,
     /// The call was [withdrawn](super::Call::withdraw) in time. It has changed nothing, and never will.

@@ -83,6 +83,16 @@ impl Tree {
         if is_full { Err(Error::TooManySnapshots) } else { Ok(()) }
     }
 
+    /// Whether a directory's owner may have one more of the volume's `limit` of snapshots or schedules. `taken` gives the
+    /// directory of each that exists. A sixteenth is kept for root, and any other owner may have as many as are
+    /// still free of the rest. So no user can take them all.
+    fn owner_has_room(&self, directory: InodeId, taken: impl Iterator<Item = InodeId>, limit: usize) -> bool {
+        let owner_of = |directory| self.inodes.get(&directory).map(|inode| inode.record.uid);
+        let owner = owner_of(directory);
+        let own_counted_twice = taken.map(|other| 1 + usize::from(owner_of(other) == owner));
+        owner == Some(0) || own_counted_twice.sum::<usize>() < limit - limit / 16
+    }
+
     fn check_mutable(&self, inode: InodeId) -> Result<(), Error> {
         let is_immutable = self.snapshots.is_container(inode) || self.view(inode).is_some();
         if is_immutable { Err(Error::Immutable) } else { Ok(()) }
@@ -142,6 +152,13 @@ impl Volume {
         }
         self.tree.check_may_snapshot(by, directory)?;
         self.tree.check_may_add_snapshot(directory, name)?;
+        // A schedule acts as root, for whoever owns the directory.
+        let taken = self.tree.snapshots.table.values().map(|snapshot| snapshot.directory);
+        if (by.uid != 0 || waiter.is_scheduled)
+            && !self.tree.owner_has_room(directory, taken, MAX_SNAPSHOTS_PER_VOLUME)
+        {
+            return Err(Error::TooManySnapshots.into());
+        }
         self.check_may_add_records()?;
         let inodes = self.find_members(waiter, directory)?;
         if !Era::has_spare_numbers(self.tree.next_number, inodes) {

@@ -66,7 +66,13 @@ impl Volume {
         let (key, schedules) = ((directory, new.interval_seconds), &self.tree.snapshots.schedules);
         let old = schedules.get(&key).copied();
         let is_full = self.schedules_of(directory).count() >= MAX_SCHEDULES_PER_DIRECTORY
-            || schedules.len() >= MAX_SCHEDULES_PER_VOLUME;
+            || schedules.len() >= MAX_SCHEDULES_PER_VOLUME
+            || by.uid != 0
+                && !self.tree.owner_has_room(
+                    directory,
+                    schedules.keys().map(|key| key.0),
+                    MAX_SCHEDULES_PER_VOLUME,
+                );
         if !new.is_valid() {
             return Err(Error::BadSchedule.into());
         } else if old.is_none() && new.keep == 0 {

@@ -317,3 +317,20 @@ fn a_volume_that_is_full_of_records_refuses_to_add_versions_but_lets_files_and_s
         rig.call(A, allowed).unwrap();
     }
 }
+
+#[test]
+fn one_user_cannot_take_all_of_a_volumes_schedules() {
+    let mut rig = Rig::with_snapshots();
+    let mut names = 0..;
+    let mut take_all_as = |uid| {
+        let is_added = |name: &u32| {
+            let requester = Requester { uid, has_cap_fowner: false, ..Requester::ROOT };
+            let new = NewInode { uid, ..new_inode(Kind::Directory) };
+            let directory = rig.info(A, create(ROOT, &name.to_string(), new)).inode;
+            let schedule = Schedule { interval_seconds: 86_400, keep: 1 };
+            rig.call(A, Operation::SetSchedule { directory, schedule, requester }).is_ok()
+        };
+        names.by_ref().take_while(is_added).count()
+    };
+    assert_eq!([7, 8, 0].map(&mut take_all_as), [480, 240, 304]);
+}
