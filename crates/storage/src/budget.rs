@@ -2,7 +2,7 @@
 //!
 //! A write holds its memory at each member until it is acknowledged. With one budget for all writes, two servers could
 //! fill theirs as heads, and then deadlock, each waiting for memory at the other. So each hop down a chain has its own
-//! budget, and a write only ever waits for the budget of a later hop.
+//! budget, and a write only ever waits for the budget of a later hop than the one that holds it.
 //!
 //! Small writes and meta's batches of appends each have a little memory of their own beside the common part, because
 //! on a full link a checkpoint's chunks can hold the common part for a minute.

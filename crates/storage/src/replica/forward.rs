@@ -33,17 +33,19 @@ pub struct Forward {
 }
 
 impl Forward {
-    /// Prepares to forward a write to the successor. Returns `None` if the same send is already in progress.
+    /// Prepares to forward a write to the successor, which is at `place` in the chain. Returns `None` if the same send is
+    /// already in progress.
     pub fn new(
         handle: &Arc<ReplicaHandle>,
         to: SocketAddr,
-        hop: u8,
+        place: u8,
         origin: Origin,
         envelope: Envelope,
         payload: Payload,
     ) -> Option<Self> {
         let Message::Stage(stage) = &envelope.message else { return None };
         let send_guard = SendGuard::new(handle, &envelope, stage.state.version, false)?;
+        let hop = handle.held_hops.next_hop(stage.state.version, place);
         Some(Self {
             send_guard,
             to,

@@ -7,6 +7,7 @@
 //! `write.rs` shows the steps of a write.
 
 mod forward;
+mod held_hops;
 pub(crate) mod inline_work;
 pub(crate) mod peer_data;
 pub(crate) mod peers;
@@ -27,6 +28,7 @@ use catena_types::{
 use parking_lot::{Mutex, MutexGuard};
 
 use self::forward::Forward;
+use self::held_hops::HeldHops;
 use self::inline_work::InlineWork;
 use crate::budget::Budget;
 use crate::target::{Target, involves};
@@ -55,6 +57,7 @@ pub struct ReplicaHandle {
     pub budget: Budget,
     /// Held while a reader repairs a corrupt chunk, so that other readers do not repeat the repair.
     pub repair_lock: Mutex<()>,
+    held_hops: HeldHops,
     mailbox: Mutex<Mailbox>,
     state: Mutex<ReplicaState>,
     is_busy: AtomicBool,
@@ -86,6 +89,7 @@ impl ReplicaHandle {
             id,
             budget: Budget::for_clients(budget_bytes),
             repair_lock: Mutex::default(),
+            held_hops: HeldHops::default(),
             mailbox: Mutex::default(),
             state: state.into(),
             is_busy: AtomicBool::new(false),
@@ -261,11 +265,11 @@ impl ReplicaHandle {
                 target.peers.send_small(to.address, &envelope);
             }
             Action::Send { to, envelope, payload } => {
-                let hop = chain.write_path().take_while(|member| *member != to).count();
+                let place = chain.write_path().take_while(|member| *member != to).count();
                 inline_work.forward(Forward::new(
                     self,
                     to.address,
-                    hop as u8,
+                    place as u8,
                     inline_work.origin,
                     envelope,
                     payload,

@@ -260,11 +260,15 @@ impl Server {
         let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
         let budget = handle.target.budget(hop);
         let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
+        let held_hop = match &envelope.message {
+            Message::Stage(stage) => Some(handle.held_hops.hold(stage.state.version, hop)),
+            _ => None,
+        };
         let payload = budget::receive(
             lane,
             (offset, length),
             &checksums,
-            (charge, &[budget]),
+            ((charge, held_hop), &[budget]),
             &self.congestion,
             || (),
         )?
