@@ -8,8 +8,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use catena_types::{
-    BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal,
-    RequestId, Version, Write,
+    BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Patch, Payload,
+    Refusal, RequestId, Version, Write,
 };
 use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Read, Request, Response};
@@ -42,6 +42,30 @@ pub struct Change<'a> {
 }
 
 pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Result<Version, Error> {
+    let outcome = write_with_retries(shared, change, deadline, RETRY_WHEN_FULL_FOR);
+    if matches!(outcome, Err(Error::Refused { refusal: Refusal::NoSpace, .. })) {
+        supersede(shared, change, deadline);
+    }
+    outcome
+}
+
+/// The members in front of a full drive stage a write before they drop it. If one of them is later restored to that
+/// moment, it has the chunk's newest version, and the write would take effect after all. So before the failure is
+/// reported, the chunk gets a newer version with its old bytes, which needs no space for data.
+fn supersede(shared: &Shared, failed: Change<'_>, deadline: Deadline<'_>) {
+    if !failed.payload.bytes().is_empty() {
+        let operation = Operation::Patch { patch: Patch::overwrite(0, 0), create: false };
+        let change = Change { operation, payload: &Payload::default(), ..failed };
+        let _ = write_with_retries(shared, change, deadline.without_waiting_for_copies(), Duration::ZERO);
+    }
+}
+
+fn write_with_retries(
+    shared: &Shared,
+    change: Change<'_>,
+    deadline: Deadline<'_>,
+    retry_when_full_for: Duration,
+) -> Result<Version, Error> {
     let permit = shared.write_permits.take(change.chain, change.chunk, deadline)?;
     let mut writing = Writing {
         shared,
@@ -55,6 +79,7 @@ pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Res
         next_other_entry: Instant::now(),
         corrupt_refusals: 0,
         first_found_full: None,
+        retry_when_full_for,
     };
     let mut backoff = Backoff::default();
     loop {
@@ -90,6 +115,7 @@ struct Writing<'a> {
     next_other_entry: Instant,
     corrupt_refusals: u32,
     first_found_full: Option<Instant>,
+    retry_when_full_for: Duration,
 }
 
 impl Writing<'_> {
@@ -259,7 +285,7 @@ impl Writing<'_> {
     fn may_get_space(&mut self) -> bool {
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
-        space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < RETRY_WHEN_FULL_FOR
+        space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < self.retry_when_full_for
     }
 }
 

@@ -82,7 +82,10 @@ fn final_refusals_are_not_retried() {
         cluster.set(&[0], Mood::Refuses(refusal.clone()));
         assert_eq!(cluster.write(0, deadline()), Err(Error::Refused { chain: CHAIN, refusal }));
     }
-    assert_eq!(cluster.world().drives[0].writes.len(), 3);
+    let writes = cluster.world().drives[0].writes.clone();
+    // The last is not a retry. It changes no byte, and keeps the write that found no space from ever taking effect.
+    let unchanged = Operation::Patch { patch: Patch::overwrite(0, 0), create: false };
+    assert!(writes.iter().map(|write| write.operation == unchanged).eq([false, false, false, true]));
     assert!(!cluster.client.looks_healthy(CHAIN));
 }
 
