@@ -86,7 +86,8 @@ A retried write must not be applied twice. So each chunk records the latest writ
 list is stored with the chunk's bytes, so a new head or a joiner has it too. A delete leaves a tombstone with the list
 for ten minutes. One case cannot be decided: an attempt went unanswered, and more than 256 other clients have written
 the chunk since the last version of the chain that the client saw. The head then says that it cannot tell, and the
-client reports an error rather than guess.
+client reports an error rather than guess. Replicas now [keep earlier writers in memory](bugs/eio-after-256-writers-of-a-chunk.md),
+so that takes a restart of the whole chain.
 
 ## 8. A full drive
 

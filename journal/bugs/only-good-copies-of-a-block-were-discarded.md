@@ -10,7 +10,7 @@ members.
 
 **Fix.** Each drive saves a list of its chunks with lost blocks, and a joiner does so before it installs such a copy. Heartbeats
 name the chains. While a member names a chain, the manager discards no copy of it, and tells that member which other drives have
-one. A repair reads from those too. It takes a block of another version if that has the right checksum and is not known to have
+one. A repair reads from those too. It takes a block of an older version if that has the right checksum and is known not to have
 been overwritten.
 
 **Cost.** A chain with a block that is lost for good keeps its former copies until the file is replaced or deleted. There is a new

@@ -8,7 +8,7 @@ so the others copied the chunk from it, and the block was then lost on all three
 **Cause.** A copy named the blocks that its source had lost, and the joiner stored those as corrupt, whatever it held itself.
 
 **Fix.** The copy also carries the checksum that each lost block should have. The joiner keeps its own block wherever that has the
-same checksum and is not known to have been overwritten, without reading it. The members then repair themselves from it. And a
+same checksum and is known not to have been overwritten, without reading it. The members then repair themselves from it. And a
 write [no longer makes a corrupt block part of the newest version](write-into-unreadable-block-destroyed-it.md).
 
 **Cost.** A new field in the copy's message. Both servers must run this release.

@@ -166,3 +166,53 @@ def test_a_corrupt_block_at_the_tail_does_not_block_a_rejoin_during_overwrites(l
     stop.set()
     expect(all(writer.outcome(30) is None for writer in writers), "a write hangs or fails")
     expect_contents(lab, data)
+
+
+def sealed_records(length):
+    """Random records that end with their own CRC-32C, so that all blocks of them have the same checksum."""
+
+    def sealed(record):
+        crc = 0xFFFFFFFF
+        for byte in record:
+            crc ^= byte
+            for _ in range(8):
+                crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+        return record + (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+    return b"".join(sealed(os.urandom(4 * KIB - 4)) for _ in range(length // (4 * KIB)))
+
+
+def test_a_lost_block_is_not_repaired_from_an_older_one_that_has_the_same_checksum(lab):
+    lab.up(cache_mib=0)
+    old, new = sealed_records(BLOCK), sealed_records(BLOCK)
+    write_file(lab.path(0, "file"), old)
+    head, middle, tail = lab.members("file")
+    lab.kill(tail)
+    write_file(lab.path(0, "file"), new, 0)
+    for server in (head, middle):
+        corrupt(lab, server, new, 0)
+    lab.each("start", tail)
+    assert lab.becomes_healthy()
+    found = attempt(read_file, lab.path(1, "file"))
+    expect(found != old, "a read gives the bytes from before a synced overwrite")
+
+
+def test_a_joiner_keeps_its_own_copy_of_a_lost_block_of_a_log_that_has_grown_meanwhile(lab):
+    lab.up(cache_mib=0)
+    data = bytearray()
+
+    def append(count):
+        for _ in range(count):
+            record = os.urandom(8 * KIB)
+            write_file(lab.path(0, "file"), record, len(data))
+            data.extend(record)
+
+    append(100)
+    head, middle, tail = lab.members("file")
+    lab.kill(tail)
+    append(100)
+    for server in (head, middle):
+        # The block's last bytes, which only its last version on the drive has.
+        lab.flip_bit(server, data[3 * BLOCK - 64 : 3 * BLOCK])
+    lab.each("start", tail)
+    expect_only_copy_is_whole(lab, data, tail)

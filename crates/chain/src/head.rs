@@ -15,6 +15,8 @@ use crate::{Action, Replica, Stage, Ticket};
 const MAX_QUEUED_WRITES: usize = 1024;
 /// A copy that has missed more writes to a chunk than this must fetch it whole.
 const REMEMBERED_OVERWRITES: usize = 32;
+/// Older writes are merged into this many ranges, which still show most blocks of an old copy to be good for a repair.
+const MERGED_OVERWRITES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct QueuedWrite {
@@ -114,16 +116,17 @@ impl Replica {
         }
     }
 
-    fn decide(&self, step: &mut Step, write: &Write) -> Result<Decision, Refusal> {
+    fn decide(&mut self, step: &mut Step, write: &Write) -> Result<Decision, Refusal> {
         let before = step.index.state(write.chunk);
         let base = before.as_ref().filter(|state| !state.deleted).map(|state| state.version);
         let before = before.unwrap_or_default();
-        let earlier = before.writers.iter().find(|writer| writer.request.client == write.request.client);
-        match earlier.filter(|_| !Bug::NoDuplicateCheck.is_on()) {
-            Some(earlier) if earlier.request.sequence >= write.request.sequence => {
+        match self.earlier_writers.latest(write.chunk, &before, write.request.client) {
+            Ok(earlier)
+                if earlier.request.sequence >= write.request.sequence && !Bug::NoDuplicateCheck.is_on() =>
+            {
                 return Ok(Decision::AlreadyWritten(earlier.version));
             }
-            None if before.forgotten > write.floor => {
+            Err(forgotten) if forgotten > write.floor => {
                 return Err(Refusal::Forgotten { floor: before.version });
             }
             _ => {}
@@ -140,7 +143,8 @@ impl Replica {
         let version = Version { chain, sequence: self.per_version.last_sequence + 1 };
         let settled_below =
             self.pending.values().map(|pending| pending.state.version).fold(version, Ord::min);
-        let state = next_state(before, write, patch, version, self.limits.remembered_writers);
+        let state = next_state(before.clone(), write, patch, version, self.limits.remembered_writers);
+        self.earlier_writers.record(write.chunk, &before, &state);
         Ok(Decision::New(Stage { chunk: write.chunk, state, base, patch, settled_below }))
     }
 }
@@ -182,16 +186,32 @@ fn next_state(
     state
 }
 
-/// Records the range that the patch changes, so that a replica which misses the write need copy only that range.
-/// `before` is the version that the patch applies to.
+/// Records the range that the patch changes, so that a replica which misses the write need copy only that range, and
+/// its other blocks can repair the new version. `before` is the version that the patch applies to.
 fn record_overwrite(before: &mut ChunkState, patch: Patch) {
-    let range = patch.offset..patch.offset + patch.length;
-    let leaves_nothing = before.length == 0 || range.start == 0 && range.end >= before.length;
-    if leaves_nothing || range.is_empty() || patch.keep < before.length {
+    let (written, kept) = (patch.offset..patch.offset + patch.length, patch.keep.min(before.length));
+    if kept == 0 || written.start == 0 && written.end >= kept {
         return before.overwrites.clear();
     }
+    let range = match written {
+        _ if written.is_empty() => kept..u32::MAX,
+        _ if kept < before.length => kept.min(written.start)..u32::MAX,
+        _ => written,
+    };
     before.overwrites.push(Overwrite { base: before.version, range });
-    if before.overwrites.len() > REMEMBERED_OVERWRITES {
-        before.overwrites.remove(0);
+    if before.overwrites.len() > REMEMBERED_OVERWRITES + MERGED_OVERWRITES {
+        merge_closest(&mut before.overwrites);
+    }
+}
+
+/// Merges the two neighbours among the oldest writes that together span the fewest bytes.
+fn merge_closest(overwrites: &mut Vec<Overwrite>) {
+    let span = |pair: &[Overwrite]| {
+        pair[0].range.start.min(pair[1].range.start)..pair[0].range.end.max(pair[1].range.end)
+    };
+    let spans = overwrites.windows(2).take(MERGED_OVERWRITES).map(span).enumerate();
+    if let Some((first, range)) = spans.min_by_key(|(_, range)| range.len()) {
+        overwrites[first].range = range;
+        overwrites.remove(first + 1);
     }
 }

@@ -26,6 +26,7 @@
 //! `head` orders writes, `propagate` carries them down the chain, `read` answers reads, and `join` and
 //! `source` are the two ends of a resync.
 
+mod earlier_writers;
 mod event;
 mod head;
 mod join;

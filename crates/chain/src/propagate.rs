@@ -142,8 +142,9 @@ impl Replica {
         if !carries(stage.patch, &payload) || !self.check_is_new(step, chunk, version) {
             return;
         }
-        let local = step.index.state(chunk).filter(|state| !state.deleted);
-        let has_base = local.as_ref().map(|state| state.version) == stage.base;
+        let local = step.index.state(chunk);
+        local.iter().for_each(|before| self.earlier_writers.record(chunk, before, &stage.state));
+        let has_base = local.filter(|state| !state.deleted).map(|state| state.version) == stage.base;
         if self.per_version.join.is_some() {
             if self.is_being_copied(chunk)
                 || !(has_base || stage.patch.keep == 0 || Bug::PatchWithoutBase.is_on())

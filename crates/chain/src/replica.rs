@@ -9,6 +9,7 @@ use catena_types::{
     Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Payload, Refusal, TargetId, Version,
 };
 
+use crate::earlier_writers::EarlierWriters;
 use crate::head::QueuedWrite;
 use crate::join::Join;
 use crate::propagate::Pending;
@@ -33,7 +34,7 @@ const SILENT_AFTER_TICKS: u32 = 26;
 pub struct Limits {
     /// How many chunks a resync compares at a time.
     pub page_chunks: usize,
-    /// How many clients' latest writes a chunk remembers.
+    /// How many clients' latest writes a chunk stores.
     pub remembered_writers: usize,
 }
 
@@ -54,6 +55,7 @@ pub struct Replica {
     pub(crate) queue: VecDeque<QueuedWrite>,
     /// Copies that are being written to the disk. They may finish after the join that fetched them has ended.
     pub(crate) installing: BTreeSet<ChunkId>,
+    pub(crate) earlier_writers: EarlierWriters,
     pub(crate) per_version: PerVersion,
     early: Vec<(Moment, Envelope, Payload)>,
 }
@@ -102,6 +104,7 @@ impl Replica {
             pending: staged.into_iter().map(|(chunk, state)| (chunk, Pending::recovered(state))).collect(),
             queue: VecDeque::new(),
             installing: BTreeSet::new(),
+            earlier_writers: EarlierWriters::default(),
             per_version: PerVersion::default(),
             early: Vec::new(),
         }

@@ -104,7 +104,7 @@ impl Record {
         let is_same = !block.is_empty()
             && other.widen(start..start + 1) == block
             && other.checksums_in(block.clone()) == self.checksums_in(block.clone())
-            && !self.state.is_overwritten_since(other.state.version, &block);
+            && self.state.is_unchanged_since(other.state.version, &block);
         if is_same {
             let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
             self.extents = before.chain(other.extents_in(block)).chain(after).collect();

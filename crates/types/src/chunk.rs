@@ -41,11 +41,12 @@ pub struct ChunkState {
     pub writers: Vec<Writer>,
     /// The newest write that has been dropped from `writers`.
     pub forgotten: Version,
-    /// The latest writes, oldest first, back to the last one that did more than put bytes in place.
+    /// The latest writes, oldest first, back to the last one that left nothing of the chunk.
     pub overwrites: Vec<Overwrite>,
 }
 
-/// A write that changed nothing of the version before it but these bytes.
+/// One or more consecutive writes that changed nothing of the version before them but these bytes. If they truncated
+/// the chunk or only extended it, the range ends at `u32::MAX`, and a copy of that range alone is not enough.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Overwrite {
     pub base: Version,
@@ -71,10 +72,13 @@ impl ChunkState {
         (is_sane && (base == self.version || !ranges.is_empty())).then_some(ranges)
     }
 
-    /// Whether one of the writes that are remembered has changed a part of `range` since `older`.
-    pub fn is_overwritten_since(&self, older: Version, range: &Range<u32>) -> bool {
-        let mut since = self.overwrites.iter().filter(|overwrite| overwrite.base >= older);
-        since.any(|overwrite| overwrite.range.start < range.end && range.start < overwrite.range.end)
+    /// Whether the history proves that `range` is the same in this version and in `other`. Equal checksums do not:
+    /// a record that ends with its own CRC adds nothing to the CRC of its block, whatever it holds.
+    pub fn is_unchanged_since(&self, other: Version, range: &Range<u32>) -> bool {
+        let spares = |it: &Overwrite| it.range.end <= range.start || range.end <= it.range.start;
+        let first = self.overwrites.iter().rposition(|overwrite| overwrite.base <= other);
+        other == self.version
+            || other < self.version && first.is_some_and(|first| self.overwrites[first..].iter().all(spares))
     }
 }
 

@@ -89,14 +89,67 @@ fn a_retry_does_not_bring_a_deleted_chunk_back() {
     assert_eq!(rig.answer(patch), Some(Refused(Refusal::Absent)));
 }
 
-#[test]
-fn a_retry_that_the_chunk_has_forgotten_is_refused_rather_than_repeated() {
+/// Client 1 wrote first, and has just left the chunk's stored list of writers.
+fn chain_of_257_writers() -> Rig {
     let mut rig = chain_holding("a");
     for client in 2..258 {
         rig.put((client, 1), CHUNK, "b");
     }
+    rig
+}
+
+/// The answer to client 1's retry, once every member has restarted.
+fn retry_after_an_outage(rig: &mut Rig) -> Option<Answer> {
+    (0..3).for_each(|target| rig.restart(target));
+    rig.publish(&[0, 1, 2], None, &[]);
     let retry = rig.put((1, 1), CHUNK, "a");
-    assert!(matches!(rig.answer(retry), Some(Refused(Refusal::Forgotten { .. }))));
+    rig.answer(retry)
+}
+
+#[test]
+fn a_new_head_tells_a_retry_from_a_new_write_however_many_have_written_the_chunk() {
+    let mut rig = chain_of_257_writers();
+    rig.publish(&[1, 2], None, &[]);
+    let retry = rig.put((1, 1), CHUNK, "a");
+    assert_eq!((rig.answer(retry), rig.read(1)), (Some(Written), data("b")));
+    for (request, text) in [((1, 2), "c"), ((999, 1), "d")] {
+        let write = rig.put(request, CHUNK, text);
+        assert_eq!((rig.answer(write), rig.read(1)), (Some(Written), data(text)));
+    }
+}
+
+#[test]
+fn a_retry_that_the_chain_has_forgotten_is_refused_rather_than_repeated() {
+    let answer = retry_after_an_outage(&mut chain_of_257_writers());
+    assert!(matches!(answer, Some(Refused(Refusal::Forgotten { .. }))));
+}
+
+// Known issue: eio-after-256-writers-of-a-chunk
+#[test]
+#[should_panic(expected = "the retry is not recognised")]
+fn a_retry_is_recognised_after_an_outage_however_many_have_written_the_chunk() {
+    assert_eq!(
+        retry_after_an_outage(&mut chain_of_257_writers()),
+        Some(Written),
+        "the retry is not recognised"
+    );
+}
+
+#[test]
+fn a_chunks_history_shows_which_bytes_of_an_old_copy_are_still_good() {
+    let mut rig = chain_holding("0123456789");
+    let state = |rig: &Rig| rig.drives[0].committed[&CHUNK].0.clone();
+    let old = state(&rig).version;
+    let unchanged =
+        |rig: &Rig| Vec::from_iter((0..10).filter(|&at| state(rig).is_unchanged_since(old, &(at..at + 1))));
+    rig.patch((1, 2), 1, "x");
+    let cut = Patch { keep: 8, offset: 0, length: 0 };
+    rig.submit((1, 3), CHUNK, Operation::Patch { patch: cut, create: false }, "");
+    (4..200).for_each(|sequence| _ = rig.patch((1, sequence), 4, "y"));
+    assert_eq!(unchanged(&rig), [0, 2, 3, 5, 6, 7]);
+    assert_eq!(state(&rig).changed_since(old), None);
+    rig.put((1, 200), CHUNK, "0123456789");
+    assert!(unchanged(&rig).is_empty());
 }
 
 #[test]

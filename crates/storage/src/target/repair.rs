@@ -61,8 +61,8 @@ impl<'a> Reassembly<'a> {
         Some(self.missing.first()?.start..self.missing.last()?.end)
     }
 
-    /// Takes what is missing and intact from another drive's bytes. A block of another version will do if it has the
-    /// checksum that is wanted, and is not known to have changed.
+    /// Takes what is missing and intact from another drive's bytes. A block of an older version will do if it has the
+    /// checksum that is wanted, and is known not to have changed.
     fn fill(&mut self, data: &Data, theirs: &[u8]) {
         let (state, own_checksums, offset) = (self.own.state(), self.own.checksums(), data.offset as usize);
         self.missing.retain(|block| {
@@ -70,9 +70,8 @@ impl<'a> Reassembly<'a> {
             let wanted = if data.version == state.version {
                 data.checksums.get((block.start - offset) / BLOCK_BYTES as usize)
             } else {
-                let is_changed =
-                    state.is_overwritten_since(data.version, &(block.start as u32..block.end as u32));
-                own_checksums.get(block.start / BLOCK_BYTES as usize).filter(|_| !is_changed)
+                let is_same = state.is_unchanged_since(data.version, &(block.start as u32..block.end as u32));
+                own_checksums.get(block.start / BLOCK_BYTES as usize).filter(|_| is_same)
             };
             let is_intact = wanted == Some(&checksum(found));
             if is_intact {
