@@ -43,7 +43,6 @@ def test_a_chain_with_two_full_drives_serves_reads_after_a_power_cut(lab):
     expect(found == old[MIB:], f"with all servers back, a read gives {summary(found)}")
 
 
-@known_issue("restored-drive-brings-back-a-failed-write", sometimes=True)
 def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab):
     lab.up(cache_mib=0)
     old, new = os.urandom(CHUNK), os.urandom(MIB)
@@ -99,3 +98,18 @@ def test_one_command_brings_the_chains_back_if_a_drive_hangs_after_a_power_cut(l
     expect(
         read.outcome(20) == {b"old"}, f"after trust and forget, reading an old file gives {read.outcome(0)!r}"
     )
+
+
+def test_chains_do_not_wait_for_a_drive_whose_index_a_power_cut_has_damaged(lab):
+    lab.up(mounts=1, cache_mib=0)
+    data = os.urandom(2 * CHUNK)
+    write_file(lab.path(0, "file"), data)
+    lab.power_cut(*lab.servers())
+    with (lab.drive("storage-0") / "index").open("r+b") as index:
+        index.seek(8192)
+        index.write(bytes(os.fstat(index.fileno()).st_size - 8192))
+    for server in lab.servers():
+        lab.do("start", server, check=False)
+    found = attempt(read_file, lab.path(0, "file"), seconds=30)
+    expect(found == data, f"with two intact drives, a read gives {summary(found)}")
+    expect(lab.becomes_healthy(), "the damaged drive is not refilled")

@@ -9,7 +9,6 @@ from harness import CHUNK, MIB, PAGE, eventually, expect, in_thread, known_issue
 NO_REBUILD = "--flag=manager=--rebuild-after-seconds=600"
 
 
-@known_issue("write-budgets-deadlock", sometimes=True)
 def test_writes_end_after_their_head_restarts_during_a_short_partition(lab):
     lab.up("--flag=storage=--write-memory-mib=32", mounts=1, cache_mib=0)
     files = {}
@@ -61,7 +60,6 @@ def share_the_file(lab, name):
     return descriptors
 
 
-@known_issue("eio-after-256-writers-of-a-chunk", sometimes=True)
 def test_a_write_after_a_servers_stop_succeeds_in_a_chunk_of_258_writers(lab):
     lab.up(cache_mib=0)
     write_file(lab.path(1, "slots"), bytes(MIB))
@@ -81,7 +79,6 @@ def test_a_write_after_a_servers_stop_succeeds_in_a_chunk_of_258_writers(lab):
     expect(write.outcome() is None, f"the write gives {write.outcome(0)!r}")
 
 
-@known_issue("eio-after-256-writers-of-a-chunk", sometimes=True)
 def test_an_interrupted_write_succeeds_although_258_others_overtake_its_retry(lab):
     lab.up(cache_mib=0)
     write_file(lab.path(0, "slots"), bytes(CHUNK + MIB))
@@ -97,3 +94,20 @@ def test_an_interrupted_write_succeeds_although_258_others_overtake_its_retry(la
     lab.signal(signal.SIGCONT, "mount-0")
     failures = [call.outcome(0) for call in [write, *overtaking] if call.outcome() != 1]
     expect(not failures, f"{len(failures)} writes give {failures[:1]}")
+
+
+def test_a_drive_that_hangs_while_it_is_opened_leaves_its_server_up(lab):
+    lab.up(drives=2, mounts=1, cache_mib=0)
+    drive = lab.drive("storage-0", 1)
+    wait_until((drive / "chains").exists, "the drive has recorded its chains")
+
+    def is_up():
+        return next(server for server in lab.status()["servers"] if server["name"] == "storage-0")["up"]
+
+    lab.kill("storage-0")
+    wait_until(lambda: not is_up(), "the server counts as down")
+    # Opening a FIFO waits for a writer, so it stands for a read that never returns.
+    (drive / "chains").unlink()
+    os.mkfifo(drive / "chains")
+    lab.do("start", "storage-0", check=False)
+    expect(eventually(is_up), "the server sends no heartbeats")

@@ -21,7 +21,7 @@ use crate::disk::faults::FaultyDisk;
 use crate::disk::runs::subtract;
 use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
-use crate::index::Index;
+use crate::index::{Index, KnownPages};
 use crate::log::inline;
 use crate::log::watermark::Watermark;
 use crate::maintenance::Maintenance;
@@ -103,6 +103,11 @@ impl Drive {
         }
     }
 
+    /// The identity of the drive in `directory`, without opening it.
+    pub fn identify(directory: &Path, cluster: ClusterId) -> Result<Option<TargetId>> {
+        Directory::lock(Arc::new(RealDisk), directory)?.identify(cluster)
+    }
+
     pub(crate) fn open_on(
         disk: Arc<dyn Disk>,
         path: &Path,
@@ -129,8 +134,8 @@ impl Drive {
             }
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
-        verify_index(&directory, id, options)?;
-        let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
+        let known_pages = verify_index(&directory, id, options)?;
+        let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes, known_pages)?;
         engine.watermark = options.watermark_directory.as_ref().and_then(|directory| {
             let warn = |error: &std::io::Error| {
                 let directory = directory.display();
@@ -628,13 +633,17 @@ impl Drive {
 
 /// A bad sector hides the pages beyond it from the check. The drive may hold the last copy of its other chunks, so it is
 /// opened all the same, unless the machine has restarted and so may have lost power.
-fn verify_index(directory: &Directory, id: TargetId, options: &Options) -> Result<()> {
+fn verify_index(directory: &Directory, id: TargetId, options: &Options) -> Result<Arc<KnownPages>> {
+    let known_pages = Arc::default();
     // The fuzzer changes records in place.
     if cfg!(fuzzing) {
-        return Ok(());
+        return Ok(known_pages);
     }
     let was_open = options.watermark_directory.as_ref().is_some_and(|it| Watermark::exists(it, id));
-    Index::verify(&directory.open(INDEX_FILE)?)?.or_else(|error| if was_open { Ok(()) } else { Err(error) })
+    match Index::verify(&directory.open(INDEX_FILE)?, &known_pages)? {
+        Err(error) if !was_open => Err(error),
+        _ => Ok(known_pages),
+    }
 }
 
 fn has_version(record: &Option<Arc<Record>>, version: Version) -> bool {

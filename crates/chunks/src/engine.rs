@@ -6,8 +6,8 @@
 //! The catalog's lock is never held across I/O.
 
 use std::mem;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
@@ -17,8 +17,8 @@ use crate::disk::data::{Data, FILE_STRIDE, WriteMode};
 use crate::disk::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::disk::runs::Run;
 use crate::disk::space::Space;
-use crate::index::Index;
-use crate::log::inline::{BatchData, PendingInline};
+use crate::index::{Index, KnownPages};
+use crate::log::inline::{self, BatchData, PendingInline};
 use crate::log::watermark::Watermark;
 use crate::log::{Log, Position, Replay};
 use crate::maintenance::Wakeup;
@@ -66,16 +66,21 @@ impl Engine {
         Index::format(directory.create(INDEX_FILE)?, log_pages)
     }
 
-    pub fn recover(directory: Directory, options: &Options, index_cache_bytes: usize) -> Result<Self> {
+    pub fn recover(
+        directory: Directory,
+        options: &Options,
+        index_cache_bytes: usize,
+        known_pages: Arc<KnownPages>,
+    ) -> Result<Self> {
         // A killed process may have left names that are visible but not yet durable.
         directory.sync()?;
-        let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
+        let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes, known_pages)?;
         let summary = index.summary()?;
         let log = Log::open(&directory, summary.log_pages, index.log_secret()?)?;
         let Replay { changes, pieces, end } = log.replay(summary.checkpointed)?;
         let data = Data::open(&directory, options)?;
         if end != summary.checkpointed {
-            data.restore(&pieces)?;
+            data.restore(&inline::still_used(pieces, &changes))?;
             index.checkpoint(&changes, end)?;
         }
         let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);

@@ -1,6 +1,7 @@
 //! Checks the log and the index as they are on the device, where caches would hide damage until the next start.
 //!
-//! A sector is bad if it fails its checksum or cannot be read. The log is read only when the drive is opened, and its
+//! A sector is bad if it fails its checksum, cannot be read, or is zeros in a page that the index has used.
+//! The log is read only when the drive is opened, and its
 //! changes are also in memory, so after a checkpoint a bad page of it can simply be zeroed. A bad sector of the index
 //! is rewritten if the page cache still has a good copy, or if only one bit has flipped.
 
@@ -97,6 +98,9 @@ struct Records<'a> {
 
 impl Records<'_> {
     fn next_data(&self, offset: u64) -> std::io::Result<Option<u64>> {
+        if self.name == INDEX_FILE && offset < self.engine.index.known_pages.end() {
+            return Ok(Some(offset));
+        }
         match seek(self.cached.handle(), SeekFrom::Data(offset)) {
             Err(Errno::NXIO) => Ok(None),
             start => Ok(Some(start? / ALIGNMENT * ALIGNMENT)),
@@ -128,8 +132,13 @@ impl Records<'_> {
         let mut buffer = Buffer::new(STEP_BYTES);
         let length = self.direct.read_past_errors(offset, &mut buffer)?;
         let sectors = (offset / SECTOR_BYTES as u64..).zip(buffer[..length].chunks_exact(SECTOR_BYTES));
-        let bad = sectors.filter(|&(number, bytes)| !sector::is_intact(number, bytes));
+        let bad = sectors
+            .filter(|&(number, bytes)| !sector::is_intact(number, bytes) || self.is_zeroed(number, bytes));
         Ok((length as u32, bad.map(|(number, _)| number).collect()))
+    }
+
+    fn is_zeroed(&self, number: u64, sector: &[u8]) -> bool {
+        self.name == INDEX_FILE && sector == [0; SECTOR_BYTES] && self.engine.index.known_pages.covers(number)
     }
 
     /// Writes the sector's whole page, since the kernel would first try to read a page that is only partly written.
@@ -140,7 +149,9 @@ impl Records<'_> {
             let Ok(length) = self.cached.read_some(start, &mut page) else { return Ok(false) };
             page.truncate(length);
             let sector = page.as_chunks_mut().0.get_mut((offset - start) as usize / SECTOR_BYTES);
-            if !sector.is_some_and(|sector| sector::correct(number, sector)) {
+            if !sector
+                .is_some_and(|sector| sector::correct(number, sector) && !self.is_zeroed(number, sector))
+            {
                 return Ok(false);
             }
         }

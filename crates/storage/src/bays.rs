@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 
 use crate::Config;
 use crate::replica::peers::Peers;
-use crate::target::{Target, involves};
+use crate::target::{LoadedDrive, Target, involves};
 
 /// A server starts without the drives that take longer than this to open. They join when they are ready.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +31,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(600);
 /// Long enough for the manager to have taken a damaged target out of its chains.
 const REFORMAT_AFTER: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The manager refuses a server that reports more than 256 targets, open and closed together.
 const MAX_BAYS: usize = 255;
 
@@ -79,14 +80,28 @@ enum Content {
 /// Why a drive must be reformatted. By the time that this is allowed, the directory may hold a different drive.
 #[derive(Clone, Copy)]
 enum Damage {
-    /// The drive could not be opened. It is reformatted only if opening it fails again.
-    AtOpening,
+    /// The drive could not be opened. It is reformatted only if opening it fails again. It has this identity,
+    /// unless that is damaged too.
+    AtOpening(Option<TargetId>),
     /// This target found damage while it ran. It is reformatted even if it opens without error.
     Of(TargetId),
 }
 
 /// A drive that has been opened, with its label if it has one.
-type Opened = Result<(Drive, Option<Label>), Error>;
+type Opened = Result<(LoadedDrive, Option<Label>), NotOpened>;
+
+/// Why a drive cannot be used.
+struct NotOpened {
+    problem: String,
+    damage: Option<Damage>,
+}
+
+impl From<Error> for NotOpened {
+    fn from(error: Error) -> Self {
+        let damage = matches!(error, Error::Damaged(_)).then_some(Damage::AtOpening(None));
+        Self { problem: error.to_string(), damage }
+    }
+}
 
 impl Bay {
     fn new(directory: PathBuf, number: u16) -> Self {
@@ -107,16 +122,18 @@ impl Bay {
 
     fn info(&self) -> BayInfo {
         let directory = self.directory.display().to_string();
-        BayInfo { number: self.number, directory, problem: self.problem().cloned() }
+        let damaged = match self.content {
+            Content::Empty { damage: Some(Damage::AtOpening(target)), .. } => target,
+            _ => None,
+        };
+        BayInfo { number: self.number, directory, problem: self.problem().cloned(), damaged }
     }
 
-    fn leave_empty(&mut self, error: &Error) {
-        let (problem, is_damaged) = (error.to_string(), matches!(error, Error::Damaged(_)));
-        let damage = is_damaged.then_some(Damage::AtOpening);
+    fn leave_empty(&mut self, NotOpened { problem, damage }: NotOpened) {
         if self.problem() != Some(&problem) {
-            tracing::error!(directory = %self.directory.display(), %error, "serving without this drive");
+            tracing::error!(directory = %self.directory.display(), error = %problem, "serving without this drive");
         }
-        let retry_at = Instant::now() + if is_damaged { REFORMAT_AFTER } else { RETRY_INTERVAL };
+        let retry_at = Instant::now() + if damage.is_some() { REFORMAT_AFTER } else { RETRY_INTERVAL };
         self.content = Content::Empty { problem, damage, retry_at };
     }
 
@@ -160,10 +177,15 @@ impl State {
         self.bays[position].number = wanted;
     }
 
-    /// Closing a drive waits for the disk, so the reference is dropped on another thread.
+    /// Closing a drive waits for the disk, so a thread of its own drops the last reference. The heartbeat and
+    /// requests may still have others.
     fn close(&mut self, target: Arc<Target>, number: u16) {
         self.closed.push(TargetReport { notes: Vec::new(), ..target.report(number, false, true) });
-        spawn_at_default_priority("close-drive", move || drop(target));
+        spawn_at_default_priority("close-drive", move || {
+            while Arc::strong_count(&target) > 1 {
+                std::thread::sleep(CLOSE_CHECK_INTERVAL);
+            }
+        });
     }
 }
 
@@ -225,6 +247,13 @@ impl Bays {
         let reformat = || Drive::reformat(directory, self.cluster, self.options.clone());
         let drive = match (Drive::open(directory, self.cluster, self.options.clone()), damage) {
             (Err(Error::Damaged(_)), Some(_)) => reformat()?,
+            (Err(error @ Error::Damaged(_)), None) => {
+                let target = Drive::identify(directory, self.cluster).ok().flatten();
+                return Err(NotOpened {
+                    problem: error.to_string(),
+                    damage: Some(Damage::AtOpening(target)),
+                });
+            }
             (Ok(drive), Some(Damage::Of(id))) if drive.id() == id => {
                 drop(drive);
                 reformat()?
@@ -232,16 +261,17 @@ impl Bays {
             (opened, _) => opened?,
         };
         let label = drive.label();
-        Ok((drive, label))
+        Ok((LoadedDrive::load(drive), label))
     }
 
     /// Refuses a drive that is labelled for another server: the manager would revoke this server's lease for reporting
     /// it.
-    fn check_ours(&self, (drive, label): (Drive, Option<Label>)) -> Opened {
+    fn check_ours(&self, (drive, label): (LoadedDrive, Option<Label>)) -> Opened {
         match label {
             Some(Label { server, .. }) if server != self.server => Err(Error::Refused(format!(
                 "the drive belongs to {server}; restart this server to take it over, or empty it"
-            ))),
+            ))
+            .into()),
             label => Ok((drive, label)),
         }
     }
@@ -259,23 +289,23 @@ impl Bays {
         let Some(position) = state.position(directory) else { return drop((state, opened)) };
         let is_duplicate =
             |drive: &Drive| state.bays.iter().filter_map(Bay::target).any(|it| it.id == drive.id());
-        let (drive, label) = match opened {
-            Err(error) => return state.bays[position].leave_empty(&error),
-            Ok((drive, _)) if is_duplicate(&drive) => {
+        let (loaded, label) = match opened {
+            Err(error) => return state.bays[position].leave_empty(error),
+            Ok((loaded, _)) if is_duplicate(&loaded.drive) => {
                 let reason = "the drive is a copy of another drive of this server; empty one of them";
-                state.bays[position].leave_empty(&Error::Refused(reason.into()));
-                return drop((state, drive));
+                state.bays[position].leave_empty(Error::Refused(reason.into()).into());
+                return drop((state, loaded));
             }
             Ok(opened) => opened,
         };
         if let Some(label) = label.as_ref().filter(|label| label.server == self.server) {
             state.renumber(position, label.number);
         }
-        let number = state.bays[position].number;
-        tracing::info!(directory = %directory.display(), target = %drive.id(), number, "opened a drive");
-        state.closed.retain(|report| report.id != drive.id() && report.drive_number != number);
+        let (id, number) = (loaded.drive.id(), state.bays[position].number);
+        tracing::info!(directory = %directory.display(), target = %id, number, "opened a drive");
+        state.closed.retain(|report| report.id != id && report.drive_number != number);
         state.open_sequence += 1;
-        let target = Target::start(drive, state.open_sequence, self.peers.clone(), self.write_memory_bytes);
+        let target = Target::start(loaded, state.open_sequence, self.peers.clone(), self.write_memory_bytes);
         state.bays[position].content = Content::InUse { target: target.clone(), since: Instant::now() };
         drop(state);
         let wanted = Label { server: self.server.clone(), number };
@@ -386,7 +416,7 @@ impl Bays {
         drop(state);
         let deadline = Instant::now() + CLOSE_TIMEOUT;
         while Instant::now() < deadline && (closing.strong_count() > 0 || Drive::is_locked(&bay.directory)) {
-            std::thread::sleep(Duration::from_millis(20));
+            std::thread::sleep(CLOSE_CHECK_INTERVAL);
         }
         Ok(Some(info))
     }

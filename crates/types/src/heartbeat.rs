@@ -109,6 +109,8 @@ pub struct BayInfo {
     pub directory: String,
     /// Why no drive is in use there.
     pub problem: Option<String>,
+    /// The target that is there, if it is so damaged that it cannot be opened, and is waiting to be reformatted.
+    pub damaged: Option<TargetId>,
 }
 
 /// One drive's part of a [`Heartbeat`].

@@ -47,8 +47,8 @@ static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
     drop(drive);
     // This checkpoints the log into the index.
     drop(open(&path).unwrap());
-    let index =
-        Index::open(Directory::lock(Arc::new(RealDisk), &path).unwrap().open("index").unwrap(), 0).unwrap();
+    let file = Directory::lock(Arc::new(RealDisk), &path).unwrap().open("index").unwrap();
+    let index = Index::open(file, 0, Arc::default()).unwrap();
     let record = |number| index.committed::<Record>((CHAIN, chunk(number))).unwrap().unwrap();
     let mut rows = Vec::from_iter((0..3).map(|number| postcard::to_stdvec(&record(number)).unwrap()));
     rows.push(postcard::to_stdvec(&index.summary().unwrap()).unwrap());

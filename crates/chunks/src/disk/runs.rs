@@ -36,7 +36,8 @@ pub fn subtract(from: Vec<Run>, taken: Vec<Run>) -> Vec<Run> {
     left
 }
 
-fn merge(mut runs: Vec<Run>) -> Vec<Run> {
+/// The same addresses, in order, with no two runs that touch.
+pub fn merge(mut runs: Vec<Run>) -> Vec<Run> {
     runs.sort_unstable_by_key(|run| run.start);
     runs.dedup_by(|next, run| {
         let touches = next.start <= run.end;

@@ -2,7 +2,7 @@
 //!
 //! redb checks its pages only when it repairs itself. On an ordinary read, a flipped bit gives a wrong answer or a
 //! panic. Here each of its pages is spread over nine checksummed sectors, so corruption reaches redb as an I/O error.
-//! So does a lost write: a page that was written since the index was opened must read as it was last written.
+//! So does a lost write: a page must read as it was last written or read.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -30,33 +30,65 @@ pub struct ChecksummedFile {
     failure: Arc<OnceLock<String>>,
     /// The length that the tree has asked for, in stored bytes. The file may be longer.
     length: Arc<AtomicU64>,
-    /// The checksum of what was last written to each page, or zero. It takes a thousandth of the index's size at most.
-    written: Mutex<Vec<u32>>,
+    known: Arc<KnownPages>,
+    corrects_bits: bool,
 }
 
-impl ChecksummedFile {
-    pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>, length: Arc<AtomicU64>) -> Self {
-        Self { file, failure, length, written: Mutex::default() }
+/// The checksum of each page that has been written or read since the drive was opened, or else zero. Verifying the index
+/// reads every page that is in use. It takes a thousandth of the index's size at most.
+#[derive(Debug, Default)]
+pub struct KnownPages(Mutex<Vec<u32>>);
+
+impl KnownPages {
+    /// Whether the sector must have contents, so that zeros there are damage. The first holds the tree's header.
+    pub fn covers(&self, sector: u64) -> bool {
+        sector == 0 || self.0.lock().get((sector / PAGE_SECTORS) as usize).is_some_and(|&sum| sum != 0)
+    }
+
+    /// The offset in the file beyond which no page is known.
+    pub fn end(&self) -> u64 {
+        self.0.lock().len() as u64 * STORED_PAGE_BYTES
+    }
+
+    fn set(&self, page: usize, sum: u32) {
+        let mut sums = self.0.lock();
+        if sums.len() <= page {
+            sums.resize(page + 1, 0);
+        }
+        sums[page] = sum;
     }
 
     fn record_written(&self, offset: u64, bytes: &[u8]) {
-        for (page, sum) in page_checksums(offset, bytes) {
-            let mut written = self.written.lock();
-            if written.len() <= page {
-                written.resize(page + 1, 0);
-            }
-            written[page] = sum;
-        }
+        page_checksums(offset, bytes).for_each(|(page, sum)| self.set(page, sum));
     }
 
     fn check_is_current(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let is_stale = |&(page, sum): &(usize, u32)| {
-            self.written.lock().get(page).is_some_and(|&written| written != 0 && written != sum)
-        };
-        page_checksums(offset, bytes).find(is_stale).map_or(Ok(()), |(page, _)| {
-            let message = format!("the disk has lost a write to page {page} of the index");
-            Err(io::Error::new(io::ErrorKind::InvalidData, message))
-        })
+        for (page, sum) in page_checksums(offset, bytes) {
+            let known = self.0.lock().get(page).copied().unwrap_or(0);
+            if known == 0 {
+                self.set(page, sum);
+            } else if known != sum {
+                let message = format!("the disk has lost a write to page {page} of the index");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ChecksummedFile {
+    pub fn new(
+        file: DiskFile,
+        failure: Arc<OnceLock<String>>,
+        length: Arc<AtomicU64>,
+        known: Arc<KnownPages>,
+    ) -> Self {
+        Self { file, failure, length, known, corrects_bits: false }
+    }
+
+    /// Reads past a single flipped bit. Only for a reader that verifies each page, since a correction can be wrong.
+    pub fn correcting_bits(self) -> Self {
+        Self { corrects_bits: true, ..self }
     }
 
     fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
@@ -105,8 +137,11 @@ impl StorageBackend for ChecksummedFile {
         let first = sector_of(offset);
         let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
         self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
-        for (number, sector) in (first..).zip(sectors.chunks(SECTOR_BYTES)) {
-            if sector == [0; SECTOR_BYTES] {
+        for (number, sector) in (first..).zip(sectors.as_chunks_mut().0) {
+            if self.corrects_bits {
+                sector::correct(number, sector);
+            }
+            if *sector == [0; SECTOR_BYTES] {
                 let message = format!("the disk has lost sector {number} of the index");
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message).into());
             }
@@ -117,10 +152,11 @@ impl StorageBackend for ChecksummedFile {
             piece.copy_from_slice(&sector::decode("index", number, sector)?[skip as usize..][..piece.len()]);
             offset += length;
         }
-        Ok(self.check_is_current(start, bytes)?)
+        Ok(self.known.check_is_current(start, bytes)?)
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.known.0.lock().truncate(length.div_ceil(PAGE_BYTES) as usize);
         let length = length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES;
         self.mutate(|file| resize(file, length))?;
         self.length.store(length, Relaxed);
@@ -143,7 +179,7 @@ impl StorageBackend for ChecksummedFile {
         let mut sectors =
             Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
         (first..).zip(shares).for_each(|(number, share)| sector::encode(number, share, &mut sectors));
-        self.record_written(offset, bytes);
+        self.known.record_written(offset, bytes);
         self.mutate(|file| file.write(first * SECTOR_BYTES as u64, &sectors))
     }
 }

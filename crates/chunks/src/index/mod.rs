@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::backend::ChecksummedFile;
+pub use self::backend::KnownPages;
 use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
@@ -62,20 +63,22 @@ pub struct Index {
     file: DiskFile,
     length: Arc<AtomicU64>,
     write_failure: Arc<OnceLock<String>>,
+    pub known_pages: Arc<KnownPages>,
 }
 
 impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
         let summary = Summary { log_pages, log_secret: rand::random(), ..Summary::default() };
-        Self::attach(file, 0)?.transact(summary, |transaction, summary, digests| {
+        Self::attach(file, 0, Arc::default())?.transact(summary, |transaction, summary, digests| {
             apply(transaction, &mut summary.inventory, digests, &[])?;
             digests.build_some()
         })
     }
 
     /// Reads every page of the tree, and compares it with the checksum in its parent. Returns [`Error::Damaged`] if one
-    /// differs or is missing. It stops at a sector that is itself corrupt or unreadable, and returns that error inside `Ok`.
-    pub fn verify(file: &DiskFile) -> Result<std::result::Result<(), Error>> {
+    /// differs or is missing. It stops at a sector that is unreadable or has more than one wrong bit, and returns that
+    /// error inside `Ok`.
+    pub fn verify(file: &DiskFile, known_pages: &Arc<KnownPages>) -> Result<std::result::Result<(), Error>> {
         Self::prepare(file)?;
         file.prefetch();
         // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
@@ -84,12 +87,17 @@ impl Index {
                 repair.abort();
             }
         };
-        let storage = ChecksummedFile::new(file.clone(), Arc::default(), Arc::new(file.length()?.into()));
+        let storage = ChecksummedFile::new(
+            file.clone(),
+            Arc::default(),
+            Arc::new(file.length()?.into()),
+            known_pages.clone(),
+        );
         let outcome = Database::builder()
             .set_cache_size(0)
             .set_check_integrity_on_open(true)
             .set_repair_callback(stop_when_verified)
-            .create_with_backend(storage);
+            .create_with_backend(storage.correcting_bits());
         match outcome {
             Ok(_) | Err(DatabaseError::RepairAborted) => Ok(Ok(())),
             Err(DatabaseError::Storage(StorageError::Io(error))) if error.kind() != UnexpectedEof => {
@@ -99,9 +107,9 @@ impl Index {
         }
     }
 
-    pub fn open(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+    pub fn open(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
         Self::prepare(&file)?;
-        Self::attach(file, cache_bytes)
+        Self::attach(file, cache_bytes, known_pages)
     }
 
     fn prepare(file: &DiskFile) -> Result<()> {
@@ -112,11 +120,16 @@ impl Index {
         Ok(file.sync()?)
     }
 
-    fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+    fn attach(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
         let (write_failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
-        let storage = ChecksummedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
+        let storage = ChecksummedFile::new(
+            file.clone(),
+            Arc::clone(&write_failure),
+            length.clone(),
+            known_pages.clone(),
+        );
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
-        Ok(Self { tree, file, length, write_failure })
+        Ok(Self { tree, file, length, write_failure, known_pages })
     }
 
     /// What the index takes in the file system. The file is sparse, so its length says little.

@@ -5,9 +5,12 @@
 //! the inline data that was logged after the last such sync. It must not go further back, since that space may have
 //! been reused. A checkpoint syncs the data files before it frees any batch.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::disk::runs::{Run, length};
+use crate::disk::runs::{Run, length, merge};
+use crate::record::{Change, Entry, Key};
 
 /// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
 pub const MAX_BYTES: usize = 32 << 10;
@@ -61,4 +64,27 @@ impl PendingInline {
         let (bytes, pieces) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.pieces));
         if bytes <= self.limit_bytes { BatchData::Inline(pieces) } else { BatchData::InDataFiles }
     }
+}
+
+/// The parts of `pieces` that some chunk uses after `changes`, which must be the changes of the same batches. The rest may
+/// have been given back to the file system, which may be too full to have them written again.
+pub fn still_used(pieces: Vec<Piece>, changes: &[(Key, Change)]) -> Vec<Piece> {
+    // A record is never logged before its bytes, so no older record refers to a piece.
+    let mut entries = BTreeMap::<Key, Entry>::new();
+    for (key, change) in changes {
+        let entry = entries.entry(*key).or_default();
+        *entry = entry.after(change);
+    }
+    let used = merge(entries.values().flat_map(Entry::records).flat_map(|record| record.runs()).collect());
+    let mut parts = Vec::new();
+    for Piece { address, bytes } in pieces {
+        let end = address.saturating_add(bytes.len() as u64);
+        let first = used.partition_point(|run| run.end <= address);
+        for run in used[first..].iter().take_while(|run| run.start < end) {
+            let part = run.start.max(address)..run.end.min(end);
+            let bytes = bytes.slice((part.start - address) as usize..(part.end - address) as usize);
+            parts.push(Piece { address: part.start, bytes });
+        }
+    }
+    parts
 }

@@ -11,6 +11,7 @@ use rand::RngExt;
 use super::model::{Contents, Workload, follow};
 use super::power::{Image, Recorder};
 use super::*;
+use crate::disk::Mutation;
 use crate::disk::sector::SECTOR_BYTES;
 use crate::{Error, Pinned, Scrubbed};
 
@@ -208,7 +209,8 @@ fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
     bytes[block..].fill(0);
     let lost_blocks = vec![(1, old.checksums()[1]), (2, payload(2, 0, length).checksums()[2])];
     let copy = crate::PartialCopy { payload: Payload::checksummed(0, bytes.into()), lost_blocks };
-    drive.install_with_losses(CHAIN, chunk(0), state(2, length), &copy).unwrap();
+    let overwrites = vec![catena_types::Overwrite { base: version(1), range: 0..BLOCK_BYTES }];
+    drive.install_with_losses(CHAIN, chunk(0), ChunkState { overwrites, ..state(2, length) }, &copy).unwrap();
     drop(drive);
     let drive = open(directory.path()).unwrap();
     (1..9).for_each(|index| write(&drive, index, 1, Patch::replace(length)).unwrap());
@@ -277,9 +279,7 @@ fn the_scrubber_repairs_a_log_and_an_index_whose_damage_the_caches_hide() {
     assert_eq!(scrub_records(&drive), (0, 1));
 }
 
-// Known issue: scrubber-takes-a-zeroed-index-sector-for-unwritten
 #[test]
-#[should_panic(expected = "the scrubber accepts the zeroed sector")]
 fn the_scrubber_finds_zeroed_sectors_of_the_index() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
@@ -371,4 +371,74 @@ fn a_log_without_pages_is_damage() {
     let directory = scratch();
     let opened = Drive::open_on(Arc::new(RealDisk), directory.path(), CLUSTER, &Options::default(), sizes(0));
     assert!(matches!(opened, Err(Error::Damaged(_))));
+}
+
+/// A record that ends with its own checksum adds nothing to the checksum of its block, whatever it holds.
+#[test]
+fn a_copy_with_a_lost_block_does_not_keep_an_old_block_that_only_has_the_same_checksum() {
+    let sealed = |byte| {
+        let record = vec![byte; BLOCK_BYTES as usize - 4];
+        Payload::checksummed(0, [&record[..], &catena_types::checksum(&record).to_le_bytes()].concat().into())
+    };
+    assert_eq!(sealed(1).checksums(), sealed(2).checksums());
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    drive.install(CHAIN, chunk(0), Some((state(1, BLOCK_BYTES), &sealed(1)))).unwrap();
+    let payload = Payload::checksummed(0, vec![0; BLOCK_BYTES as usize].into());
+    let copy = crate::PartialCopy { payload, lost_blocks: vec![(0, sealed(2).checksums()[0])] };
+    drive.install_with_losses(CHAIN, chunk(0), state(2, BLOCK_BYTES), &copy).unwrap();
+    let read = drive.pin(CHAIN, chunk(0), version(2)).unwrap().unwrap().read(0..1);
+    assert!(read == Err(Error::Corrupt), "the old version's bytes are served");
+}
+
+#[test]
+fn the_scrubber_finds_a_zeroed_page_of_an_index_that_has_not_been_written_since_it_was_opened() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    drive.engine.checkpoint_beyond(0).unwrap();
+    drop(drive);
+    drop(open(directory.path()).unwrap());
+    let drive = open(directory.path()).unwrap();
+    assert_eq!(scrub_records(&drive), (0, 0));
+    let index = writable(&directory.path().join("index"));
+    let hole = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+    rustix::fs::fallocate(&index, hole, 0, index.metadata().unwrap().len()).unwrap();
+    assert!(matches!(scrub_records(&drive), (0, 10..)));
+}
+
+/// A full file system that has taken back the space of every deleted chunk.
+#[derive(Debug)]
+struct FullBeyond(u64);
+
+impl Disk for FullBeyond {
+    fn apply(&self, path: &Path, mutation: Mutation<'_>) -> std::io::Result<()> {
+        match mutation {
+            Mutation::Write { offset, bytes, .. }
+                if path.ends_with("data-0") && offset + bytes.len() as u64 > self.0 =>
+            {
+                Err(std::io::ErrorKind::StorageFull.into())
+            }
+            _ => RealDisk.apply(path, mutation),
+        }
+    }
+}
+
+#[test]
+fn recovery_needs_no_space_for_small_chunks_that_have_been_deleted() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    write(&drive, 0, 1, Patch::replace(12_000)).unwrap();
+    write(&drive, 0, 2, Patch { keep: 5000, offset: 0, length: 0 }).unwrap();
+    let end = drive.pin(CHAIN, chunk(0), version(2)).unwrap().unwrap().record.runs().last().unwrap().end;
+    for index in 1..9 {
+        write(&drive, index, 1, Patch::replace(12_000)).unwrap();
+        drive.install(CHAIN, chunk(index), None).unwrap();
+    }
+    let expected = Contents::of(&drive);
+    drop(drive);
+    // The inline data that is still in use must come from the log.
+    writable(&directory.path().join("data-0")).write_all_at(&vec![0; end as usize], 0).unwrap();
+    let reopened = open_on(Arc::new(FullBeyond(end)), directory.path());
+    assert_eq!(reopened.and_then(|drive| Contents::of(&drive)), expected);
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use catena_types::checksum;
 
-use super::model::Contents;
+use super::model::{Contents, Workload};
 use super::power::{Edit, Event, Image, Recorder};
 use super::*;
 use crate::Error;
@@ -252,12 +252,60 @@ fn verifying_the_index_tells_a_corrupt_sector_from_a_lost_one() {
     let directory = scratch();
     drop(drive_with_many_chunks(Arc::new(RealDisk), directory.path()));
     let file = Directory::lock(Arc::new(RealDisk), directory.path()).unwrap().open("index").unwrap();
-    assert_eq!(Index::verify(&file), Ok(Ok(())));
+    assert_eq!(Index::verify(&file, &Arc::default()), Ok(Ok(())));
     let fill = |byte| {
         let pages = vec![byte; file.length().unwrap() as usize - INDEX_PAGE_BYTES];
         file.write(INDEX_PAGE_BYTES as u64, &pages).unwrap();
-        Index::verify(&file)
+        Index::verify(&file, &Arc::default())
     };
     assert!(matches!(fill(1), Ok(Err(Error::Damaged(_)))));
     assert!(matches!(fill(0), Err(Error::Damaged(_))));
+}
+
+/// The drive may have the last copy of its chunks, and the scrubber corrects such bits.
+#[test]
+fn one_flipped_bit_in_a_sector_does_not_stop_the_verification_of_the_index() {
+    let directory = scratch();
+    drop(drive_with_many_chunks(Arc::new(RealDisk), directory.path()));
+    let path = directory.path().join("index");
+    let mut index = fs::read(&path).unwrap();
+    let written = index.chunks_mut(INDEX_PAGE_BYTES).filter(|page| page.iter().any(|&byte| byte != 0));
+    written.for_each(|page| page[1] ^= 1);
+    fs::write(&path, index).unwrap();
+    let file = Directory::lock(Arc::new(RealDisk), directory.path()).unwrap().open("index").unwrap();
+    assert_eq!(Index::verify(&file, &Arc::default()), Ok(Ok(())));
+}
+
+/// The page cache hides a lost page, so the drive goes on through more laps of the log and more checkpoints. The power
+/// fails at several later moments.
+#[test]
+fn any_one_flushed_page_lost_under_a_mixed_workload_gives_the_right_data_or_damage() {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive = open_ring(disk.clone(), directory.path()).unwrap();
+    let (mut workload, mut random) = (Workload::new(3, 12), SmallRng::seed_from_u64(3));
+    let (mut starts, mut damaged, mut whole) = (vec![disk.events.lock().len(); 2], 0, 0);
+    for round in 0..8 {
+        (0..6).for_each(|_| workload.step(&drive).unwrap());
+        let imitation = deleting_batch(drive.commit_sequence() + 1 + round);
+        store_imitation(&drive, PRECIOUS, &imitation, 20 + round as usize % 6);
+        drive.engine.flush().unwrap();
+        let (expected, events) = (Contents::of(&drive), disk.events.lock().clone());
+        let first = starts[starts.len() - 2];
+        starts.push(events.len());
+        for name in ["index", "log", "log-mirror"] {
+            for events in without_one_page(&events, first, name, PAGE_BYTES) {
+                let copy = scratch();
+                image_of(&events).cut_power(0.5, &mut random).write_to(copy.path());
+                match open(copy.path()).and_then(|copy| Ok((copy.commit_sequence(), Contents::of(&copy)?))) {
+                    Err(Error::Damaged(_)) => damaged += 1,
+                    Ok((_, found)) if Ok(&found) == expected.as_ref() => whole += 1,
+                    // The last batch is in neither copy of the log, which no drive can tell from a torn one. After a power
+                    // cut it serves nothing until it has been compared with the other replicas.
+                    Ok((sequence, _)) if name == "log" && sequence + 1 == drive.commit_sequence() => {}
+                    _ => panic!("old data after round {round}, with a page of the {name} lost"),
+                }
+            }
+        }
+    }
+    assert!(damaged > 0 && whole > 0);
 }

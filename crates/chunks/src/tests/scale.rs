@@ -63,7 +63,7 @@ fn fill(path: &Path, chunks: u64) {
         file.write(address % FILE_STRIDE, CONTENTS.bytes()).and_then(|()| file.sync()).unwrap();
     }
     let file = directory.open(INDEX_FILE).unwrap();
-    let index = Index::open(file.clone(), 256 << 20).unwrap();
+    let index = Index::open(file.clone(), 256 << 20, Arc::default()).unwrap();
     for first in (0..chunks).step_by(100_000) {
         let change = |number| (key(number), Change::Replace(Some(Arc::new(record(number)))));
         let changes: Vec<_> = (first..chunks.min(first + 100_000)).map(change).collect();

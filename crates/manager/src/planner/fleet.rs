@@ -291,9 +291,13 @@ impl Fleet {
             .find(|other| other.record.drive_number == target.record.drive_number)
     }
 
-    /// Whether the target has been forgotten or replaced, so that it is not expected back.
+    /// Whether the target has been forgotten or replaced, or is too damaged to open, so that it is not expected back. A
+    /// damaged drive is reformatted only once every chain is served, so no chain may wait for that.
     pub fn is_retired(&self, target: &Target) -> bool {
-        target.record.intent == Intent::Forget || self.replacement(target).is_some()
+        let mut bays = self.servers[&target.record.server].unusable.iter();
+        target.record.intent == Intent::Forget
+            || self.replacement(target).is_some()
+            || bays.any(|bay| bay.damaged == Some(target.record.id)) && !self.is_up(target)
     }
 
     pub fn membership(&self, target: TargetId) -> Membership {

@@ -62,6 +62,10 @@ impl Planner {
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
+        let known = &self.fleet.servers[&id].unusable;
+        if heartbeat.unusable.iter().any(|bay| bay.damaged.is_some() && !known.contains(bay)) {
+            self.watch_server(id);
+        }
         let server = self.fleet.server_mut(id);
         server.unusable.clone_from(&heartbeat.unusable);
         server.release.get_or_insert_with(|| heartbeat.release.clone());

@@ -295,7 +295,7 @@ impl Planner {
             );
         }
         for server in self.fleet.servers.values().filter(|server| self.fleet.answers(server)) {
-            warnings.extend(server.unusable.iter().map(|BayInfo { number, directory, problem }| {
+            warnings.extend(server.unusable.iter().map(|BayInfo { number, directory, problem, .. }| {
                 let problem = problem.as_deref().unwrap_or_default();
                 format!("{} cannot use drive {number}, at {directory}: {problem}", server.record.name)
             }));

@@ -89,9 +89,25 @@ pub struct Target {
     is_damaged: AtomicBool,
 }
 
+/// A drive, and all that its target must read from it in order to start.
+pub struct LoadedDrive {
+    pub drive: Drive,
+    lineage_guard: LineageGuard,
+    space: (u64, u64),
+    lost_chunks: LostChunks,
+}
+
+impl LoadedDrive {
+    pub fn load(drive: Drive) -> Self {
+        let (lineage_guard, lost_chunks) = (LineageGuard::new(&drive), LostChunks::load(&drive));
+        Self { lineage_guard, space: drive.space(), lost_chunks, drive }
+    }
+}
+
 impl Target {
+    /// It never waits for the drive.
     pub fn start(
-        drive: Drive,
+        LoadedDrive { drive, lineage_guard, space, lost_chunks }: LoadedDrive,
         open_sequence: u32,
         peers: Arc<Peers>,
         write_memory_bytes: usize,
@@ -99,9 +115,9 @@ impl Target {
         let (inputs, queue) = sync_channel(MAX_QUEUED_INPUTS);
         let target = Arc::new(Self {
             id: drive.id(),
-            lineage_guard: LineageGuard::new(&drive),
-            space: drive.space().into(),
-            lost_chunks: LostChunks::load(&drive),
+            lineage_guard,
+            space: space.into(),
+            lost_chunks,
             drive,
             open_sequence,
             peers,
