@@ -27,7 +27,6 @@ from harness import (
 )
 
 
-@known_issue("mmap-and-pwrite-deadlock")
 def test_one_thread_can_map_a_file_while_another_writes_it(lab):
     lab.up(mounts=1)
     size = 64 * MIB

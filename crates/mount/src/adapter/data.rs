@@ -24,8 +24,11 @@ const COPY_STEP_BYTES: u64 = 4 << 20;
 const MAX_COPY_BYTES: u64 = 256 << 20;
 
 /// Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages before the `open` returns.
+///
+/// `FOPEN_PARALLEL_DIRECT_WRITES` is left out on purpose. With it, `mmap` waits for the writes in progress while it holds
+/// the lock that they need to pin their buffers.
 pub fn opened(Handle(handle): Handle) -> OpenOut {
-    OpenOut { handle, open_flags: abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES, _backing: 0 }
+    OpenOut { handle, open_flags: abi::FOPEN_DIRECT_IO, _backing: 0 }
 }
 
 impl Adapter {

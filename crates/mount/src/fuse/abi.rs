@@ -85,7 +85,6 @@ pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
 pub const FOPEN_CACHE_DIR: u32 = 1 << 3;
 pub const FOPEN_NOFLUSH: u32 = 1 << 5;
-pub const FOPEN_PARALLEL_DIRECT_WRITES: u32 = 1 << 6;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 /// Set on reads for a caller's own buffer, and not on those that fill the page cache.
 pub const READ_LOCKOWNER: u32 = 1 << 1;
