@@ -66,8 +66,8 @@ def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(
         expect(growth < 100, f"meta's memory has grown by {growth} MiB")
 
 
-@known_issue("old-mode-is-used-after-chmod", sometimes=True)
-def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
+def race_with_chmod(lab, call):
+    """Whether `call(descriptor)` ever works for a user after another host's `chmod 700` of the directory."""
     lab.up()
     here, there = lab.paths("directory")
     there.mkdir()
@@ -81,15 +81,14 @@ def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
             os.fstat(directory)
             time.sleep(0.001)
 
-    def user_can_open():
+    def works_for_user():
         os.seteuid(USER)
         try:
-            os.close(os.open("secret", os.O_RDONLY, dir_fd=directory))
+            return call(directory) is not False
         except PermissionError:
             return False
         finally:
             os.seteuid(0)
-        return True
 
     for _ in range(8):
         in_process(apply_old_answers_late)
@@ -99,7 +98,45 @@ def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
         os.fstat(directory)
         time.sleep(0.003)
         there.chmod(0o700)
-        expect(not user_can_open(), "a user opened a file after chmod 700 of its directory had returned")
+        if works_for_user():
+            return True
+    return False
+
+
+def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
+    opened = race_with_chmod(
+        lab, lambda directory: os.close(os.open("secret", os.O_RDONLY, dir_fd=directory))
+    )
+    expect(not opened, "a user opened a file after chmod 700 of its directory had returned")
+
+
+@known_issue("old-mode-is-used-after-chmod", sometimes=True)
+def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
+    def may_search(directory):
+        return os.access(f"/proc/self/fd/{directory}", os.X_OK, effective_ids=True)
+
+    expect(not race_with_chmod(lab, may_search), "access went by the old mode")
+
+
+def test_groups_and_capabilities_still_count_after_another_hosts_chmod(lab):
+    lab.up()
+    here, there = lab.paths("directory")
+    there.mkdir()
+    directory = os.open(here, os.O_RDONLY)
+    os.chown(there, 0, USER + 1)
+    there.chmod(0o770)
+
+    def use_as(groups, capabilities):
+        os.setgroups(groups)
+        os.seteuid(USER)
+        header = ctypes.create_string_buffer(struct.pack("Ii", 0x20080522, 0))
+        checked(libc.capset(header, struct.pack("II16x", capabilities, capabilities)))
+        os.mkdir("new", dir_fd=directory)
+        os.rmdir("new", dir_fd=directory)
+
+    dac_override = 1 << 1
+    outcomes = [in_process(use_as, *it).outcome(20) for it in [([USER + 1], 0), ([], dac_override), ([], 0)]]
+    expect(outcomes[:2] == [None, None] and isinstance(outcomes[2], PermissionError), f"{outcomes}")
 
 
 def in_a_container(function):

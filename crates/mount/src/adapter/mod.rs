@@ -10,6 +10,7 @@ mod immutable;
 mod locks;
 mod names;
 mod owners;
+mod permissions;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod snapshots;
@@ -126,6 +127,7 @@ impl Adapter {
     ) -> Result<Option<Answer>> {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
+        self.check_permissions(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {
             let thread = request.header.pid;
             let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));

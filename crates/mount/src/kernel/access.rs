@@ -1,5 +1,7 @@
 //! Who may use a file, as the kernel believes. It checks permissions by its own copy of the owner and the mode.
 
+use std::time::Instant;
+
 use catena_client::Attributes;
 use serde::{Deserialize, Serialize};
 
@@ -51,5 +53,28 @@ impl Access {
         self.is_certain()
             || user == 0
             || (self.uncertainty == Uncertainty::AllButTheOwner && user == self.uid)
+    }
+}
+
+/// The owners and the mode in the replies that this process has sent for a node of any kind.
+#[derive(Default)]
+pub struct SentAccess {
+    latest: Option<Access>,
+    /// When a reply that the kernel may ignore last differed from the one before it.
+    pub changed_at: Option<Instant>,
+}
+
+impl SentAccess {
+    /// For a reply that the kernel may ignore.
+    pub fn note(&mut self, attributes: &Attributes) {
+        if self.latest.is_some_and(|latest| latest != Access::certain(attributes)) {
+            self.changed_at = Some(Instant::now());
+        }
+        self.replace(attributes);
+    }
+
+    /// For a reply that the kernel always applies.
+    pub fn replace(&mut self, attributes: &Attributes) {
+        self.latest = Some(Access::certain(attributes));
     }
 }

@@ -22,12 +22,14 @@
 //! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::access::SentAccess;
 use super::records::{NODE, Records, Saved};
 use super::renamers::Renamers;
 
@@ -63,6 +65,7 @@ struct Table {
     aliases: HashMap<u64, InodeId>,
     /// Advances whenever a node is made or detached.
     clock: u64,
+    sent_for_root: SentAccess,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +85,8 @@ struct Node {
     was_returned: bool,
     #[serde(skip)]
     owners: CachedOwners,
+    #[serde(skip)]
+    sent_access: SentAccess,
     #[serde(skip)]
     saved: Saved,
 }
@@ -134,6 +139,13 @@ impl Table {
         self.nodes(inode).find(|known| known.node == node)
     }
 
+    fn sent_access(&mut self, inode: InodeId, node: u64) -> Option<&mut SentAccess> {
+        match node {
+            ROOT_NODE => Some(&mut self.sent_for_root),
+            _ => self.node(inode, node).map(|known| &mut known.sent_access),
+        }
+    }
+
     /// Makes a node, whose first lookup has yet to be counted.
     fn add(&mut self, inode: InodeId, dentry: &Dentry) -> &mut Node {
         self.clock += 1;
@@ -149,6 +161,7 @@ impl Table {
             renamers: Renamers::default(),
             was_returned: false,
             owners: CachedOwners::NoneYet,
+            sent_access: SentAccess::default(),
             saved: Saved::default(),
         }])
     }
@@ -318,8 +331,9 @@ impl Nodes {
 
     /// Call before `attributes` are sent in a reply that the kernel may ignore.
     pub fn note_owners(&self, node: u64, attributes: &Attributes) {
-        let sent = CachedOwners::Certain(attributes.owners());
-        if let Some(Node { owners, .. }) = self.table.lock().node(attributes.inode, node) {
+        let (sent, table) = (CachedOwners::Certain(attributes.owners()), &mut *self.table.lock());
+        table.sent_access(attributes.inode, node).into_iter().for_each(|sent| sent.note(attributes));
+        if let Some(Node { owners, .. }) = table.node(attributes.inode, node) {
             *owners =
                 if [CachedOwners::NoneYet, sent].contains(owners) { sent } else { CachedOwners::Uncertain };
         }
@@ -327,9 +341,17 @@ impl Nodes {
 
     /// Call before `attributes` are sent in a reply that the kernel always applies.
     pub fn replace_owners(&self, node: u64, attributes: &Attributes) {
-        if let Some(known) = self.table.lock().node(attributes.inode, node) {
+        let table = &mut *self.table.lock();
+        table.sent_access(attributes.inode, node).into_iter().for_each(|sent| sent.replace(attributes));
+        if let Some(known) = table.node(attributes.inode, node) {
             known.owners = CachedOwners::Certain(attributes.owners());
         }
+    }
+
+    /// When a reply for `node` last showed that another host had changed its owners or mode.
+    pub fn access_changed_at(&self, node: u64) -> Option<Instant> {
+        let inode = self.inode(node);
+        self.table.lock().sent_access(inode, node)?.changed_at
     }
 
     /// Whether the kernel is sure to have these owners for `node`.

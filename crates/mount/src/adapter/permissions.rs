@@ -1,0 +1,79 @@
+//! Repeats the kernel's check of the mode bits, for inodes whose owners or mode another host has changed.
+//!
+//! The kernel fetches the attributes for each check. But it ignores the reply if it has applied another since it asked,
+//! even an older one, and then checks against the old mode. The mount cannot see which replies were ignored. It only
+//! ever refuses what the present mode forbids, so the kernel's check still decides everything else.
+
+use std::time::Duration;
+
+use catena_client::{Owners, Ownership};
+use rustix::io::{Errno, Result};
+use rustix::thread::CapabilitySet;
+
+use super::{Adapter, ToErrno};
+use crate::fuse::Request;
+use crate::fuse::abi::{InHeader, OpenIn, SetattrIn, opcode, set};
+use crate::fuse::caller::{self, Rights};
+
+const READ: u16 = 4;
+const WRITE: u16 = 2;
+const SEARCH: u16 = 1;
+/// Marks the `open` of a program, which needs no permission to read.
+const OPEN_FOR_EXEC: i32 = 0x20;
+/// A hidden caller may have capabilities, so it is held to the mode bits only for this long after a change. The kernel
+/// can use the old mode only in calls that were under way when the mount first saw the new one.
+const MAX_HIDDEN_CHECK_TIME: Duration = Duration::from_secs(10);
+
+impl Adapter {
+    pub(super) fn check_permissions(&self, node: u64, request: &Request) -> Result<()> {
+        let (header, arguments) = (request.header, &mut request.arguments.clone());
+        let needed = match header.opcode {
+            _ if header.uid == 0 => return Ok(()),
+            opcode::LOOKUP => SEARCH,
+            opcode::OPENDIR => READ,
+            opcode::OPEN => match arguments.take::<OpenIn>()?.flags & (libc::O_ACCMODE | OPEN_FOR_EXEC) {
+                libc::O_RDONLY => READ,
+                libc::O_WRONLY => WRITE,
+                OPEN_FOR_EXEC => return Ok(()),
+                _ => READ | WRITE,
+            },
+            opcode::SETATTR
+                if arguments.take::<SetattrIn>()?.valid & (set::SIZE | set::HANDLE) == set::SIZE =>
+            {
+                WRITE
+            }
+            opcode::CREATE | opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => WRITE | SEARCH,
+            opcode::LINK | opcode::UNLINK | opcode::RMDIR => WRITE | SEARCH,
+            opcode::RENAME | opcode::RENAME2 => {
+                self.check_mode(arguments.take()?, header, WRITE | SEARCH)?;
+                WRITE | SEARCH
+            }
+            _ => return Ok(()),
+        };
+        self.check_mode(node, header, needed)
+    }
+
+    fn check_mode(&self, node: u64, header: InHeader, needed: u16) -> Result<()> {
+        let Some(changed_at) = self.nodes.access_changed_at(node) else { return Ok(()) };
+        let present = match self.client.ownership(self.nodes.inode(node)).errno() {
+            Err(Errno::NOENT | Errno::STALE) => return Ok(()),
+            present => present?,
+        };
+        let allows = |shift: u16| present.permissions >> shift & needed == needed;
+        let Ownership { uid, gid, .. } = present;
+        let (as_member, as_stranger) =
+            if header.uid == uid { (allows(6), allows(6)) } else { (allows(3), allows(0)) };
+        if as_member && (as_stranger || header.gid == gid) {
+            return Ok(());
+        }
+        let is_allowed = match caller::rights(header, Owners { uid, gid }) {
+            Some(Rights { groups, capabilities }) => {
+                (if groups.contains(&gid) { as_member } else { as_stranger })
+                    || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
+                    || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH))
+            }
+            None => as_member || as_stranger || changed_at.elapsed() > MAX_HIDDEN_CHECK_TIME,
+        };
+        if is_allowed { Ok(()) } else { Err(Errno::ACCESS) }
+    }
+}
