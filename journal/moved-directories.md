@@ -5,7 +5,7 @@ kernel still had the directory under its old parent, and cannot correct that in 
 presents a moved directory as a new FUSE node (the kernel's handle for an inode) with the same inode number. A
 fault-injection run had 2 such errors in 268,986 calls before, and none in 257,832 after. The cost is that a process
 inside the moved directory keeps its old `..` and `getcwd`. A directory that is renamed within one parent normally keeps
-its node, and avoids that cost.
+its node, and avoids that cost. Outside a rename, [a moved directory now keeps its node too](bugs/dot-dot-leads-to-the-old-parent.md).
 
 **Problem.** `catena-test chaos` reported `ESTALE` on mounts that no fault had touched. It needs no fault: one host looks at `x/a`, another moves it to
 `y/b`, and the first then renames `y/b` to `x/c`. The kernel allows a directory one parent. When a lookup finds it under another, the

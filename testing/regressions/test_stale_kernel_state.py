@@ -18,6 +18,7 @@ from harness import (
     eventually,
     expect,
     in_process,
+    in_thread,
     known_issue,
     libc,
     read_file,
@@ -112,16 +113,71 @@ def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call):
     expect(found == b"b" * PAGE, f"{call} of the second page gives {summary(found)}")
 
 
-@known_issue("dot-dot-leads-to-the-old-parent")
-def test_a_working_directory_follows_another_hosts_move(lab):
-    lab.up()
+def work_in_a_moved_directory(lab):
     for parent in ("running", "finished"):
         lab.path(1, parent).mkdir()
         write_file(lab.path(1, f"{parent}/state"), parent.encode())
     lab.path(1, "running/job").mkdir()
     os.chdir(lab.path(0, "running/job"))
     os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
+
+
+def test_a_working_directory_follows_another_hosts_move(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
     os.listdir(lab.path(0, "finished/job"))
+    expect(attempt(read_file, "../state") == b"finished", "../state is not the new parent's file")
+    expect(attempt(os.getcwd) == str(lab.path(0, "finished/job")), "getcwd does not give the new path")
+
+
+def test_dot_dot_fails_until_a_moved_directorys_new_path_is_used(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
+    attempt(os.unlink, "../state")
+    expect(lab.path(1, "running/state").exists(), "unlink removed the old parent's file")
+    # These send the same requests as a path through "..".
+    old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
+    for call in (os.fstat, lambda parent: os.stat("state", dir_fd=parent)):
+        os.stat(".")
+        call(old_parent)
+
+
+def test_dot_dot_works_after_a_rename_in_one_parent_and_after_a_removal(lab):
+    lab.up()
+    lab.path(1, "parent/job").mkdir(parents=True)
+    os.chdir(lab.path(0, "parent/job"))
+    os.rename(lab.path(1, "parent/job"), lab.path(1, "parent/renamed"))
+    expect(attempt(os.listdir, "..") == ["renamed"], "a rename in one parent broke ..")
+    lab.path(1, "parent/renamed").rmdir()
+    outcome = attempt(os.listdir, "..")
+    assert outcome == [] or isinstance(outcome, OSError)
+
+
+def test_lookups_of_moved_directories_work_beside_renames_and_when_nesting_is_reversed(lab):
+    lab.up()
+    for name in ("x/a/b", "y", "p/busy", "q"):
+        lab.path(1, name).mkdir(parents=True)
+
+    def hold_the_rename_lock():
+        while True:
+            os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
+            os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
+
+    renames = in_process(hold_the_rename_lock)
+    for _ in range(50):
+        for old, new in [("x/a/b", "y/b/a"), ("y/b/a", "x/a/b")]:
+            os.rename(lab.path(1, old), lab.path(1, new).parent)
+            os.rename(lab.path(1, old).parent, lab.path(1, new))
+            outcome = in_thread(os.listdir, lab.path(0, new)).outcome(20)
+            expect(outcome == [], f"listing {new} gives {outcome!r}")
+    assert not renames.has_ended()
+
+
+@known_issue("dot-dot-leads-to-the-old-parent")
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
+def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
+    work_in_a_moved_directory(lab)
     expect(attempt(read_file, "../state") != b"running", "../state is the old parent's file")
     expect(attempt(os.getcwd) != str(lab.path(0, "running/job")), "getcwd gives the old path")
 

@@ -10,6 +10,7 @@ mod immutable;
 mod locks;
 mod names;
 mod owners;
+mod parents;
 mod permissions;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
 use crate::calls::Call;
@@ -57,6 +59,7 @@ pub struct Adapter {
     retries: Retries,
     permits: Permits,
     inspections: Inspections,
+    last_directories: LastDirectories,
     lock_waiters: AtomicUsize,
     records: Records,
     leftovers: Arc<Leftovers>,
@@ -104,6 +107,7 @@ impl Adapter {
             retries: Retries::restore(&records)?,
             permits: Permits::default(),
             inspections: Inspections::default(),
+            last_directories: LastDirectories::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };
@@ -218,8 +222,10 @@ impl Adapter {
 
             opcode::GETATTR => {
                 self.nodes.note_getattr(inode, node, header.pid);
+                self.check_parent(node, header)?;
                 let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
                 self.nodes.note_owners(node, &found);
+                self.last_directories.note_getattr(header.pid, node, &found);
                 Ok(if client.is_immutable(inode) {
                     immutable::attr_reply(found)
                 } else {

@@ -40,6 +40,7 @@ impl Adapter {
     }
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.last_directories.take(header.pid);
         let reply = self.entry(header, parent, name, |dentry| {
             let found = self.client.lookup(dentry.parent, name);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
@@ -109,6 +110,9 @@ impl Adapter {
         }
         if kind == Kind::Directory {
             let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
+            if thread.is_some() {
+                self.follow_move(header, inode, dentry);
+            }
             let node = self.nodes.select_directory_node(inode, dentry, thread);
             self.nodes.note_owners(node, &attributes);
             return entry_reply(node, attributes);

@@ -106,6 +106,9 @@ pub enum SystemCall {
     Truncate {
         descriptor: u32,
     },
+    Rename,
+    /// `fstat`, in any of its forms.
+    StatOfDescriptor,
     Other,
 }
 
@@ -168,6 +171,17 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
+        (libc::SYS_renameat2, _) => SystemCall::Rename,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename | libc::SYS_renameat, _) => SystemCall::Rename,
+        #[cfg(target_arch = "aarch64")]
+        (libc::SYS_renameat, _) => SystemCall::Rename,
+        (libc::SYS_fstat, _) => SystemCall::StatOfDescriptor,
+        (libc::SYS_newfstatat, &[_, _, _, flags, ..]) | (libc::SYS_statx, &[_, _, flags, ..])
+            if flags as i32 & libc::AT_EMPTY_PATH != 0 =>
+        {
+            SystemCall::StatOfDescriptor
+        }
         _ => SystemCall::Other,
     })
 }

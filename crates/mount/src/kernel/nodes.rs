@@ -15,14 +15,15 @@
 //!
 //! A directory's node never has two dentries. The kernel allows a directory one parent, and fails a `rename` with
 //! `ESTALE` if it finds the node under another. Within one parent the node follows another host's rename, so that
-//! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`].
+//! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`]. It follows a
+//! move to another parent where it can: see [`Nodes::follow_move`].
 //!
 //! `files` also asks for a new node when another host changes a file's owner or mode.
 //!
 //! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
 
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
@@ -40,6 +41,10 @@ const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 /// Each lookup checks all of a node's dentries. Further hard links get another node.
 const MAX_DENTRIES: usize = 16;
+/// A directory that is moved to a deeper place gets a new node.
+const MAX_MOVE_DEPTH: usize = 2048;
+/// How long a thread that may have failed to move a directory is expected to repeat its call.
+const MOVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A name in a directory, as the kernel knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +71,8 @@ struct Table {
     /// Advances whenever a node is made or detached.
     clock: u64,
     sent_for_root: SentAccess,
+    /// The threads whose lookup should have made the kernel move a directory, each with that node and the time.
+    movers: HashMap<u32, (u64, Instant)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +87,12 @@ struct Node {
     detached_at: Option<u64>,
     /// Kept for directories only.
     renamers: Renamers,
+    /// For a directory: the node under which the kernel has it, even if it is detached.
+    #[serde(skip)]
+    parent_node: Option<u64>,
+    /// For a directory: its dentry is in a new parent, to which the kernel may have failed to move it.
+    #[serde(skip)]
+    is_moving: bool,
     /// This process has returned the node in a reply. Otherwise the node is *inherited*.
     #[serde(skip)]
     was_returned: bool,
@@ -159,6 +172,8 @@ impl Table {
             made_at: Some(self.clock),
             detached_at: None,
             renamers: Renamers::default(),
+            parent_node: Some(dentry.parent_node),
+            is_moving: false,
             was_returned: false,
             owners: CachedOwners::NoneYet,
             sent_access: SentAccess::default(),
@@ -203,6 +218,26 @@ impl Table {
         self.nodes(inode).filter(is_in_parent).min_by_key(|known| !known.is_only_at(dentry))
     }
 
+    /// The node that the kernel would have to move, if a lookup at `dentry` returned it.
+    fn node_to_move(&mut self, inode: InodeId, dentry: &Dentry) -> Option<u64> {
+        if let Some(known) = self.directory_for(inode, dentry) {
+            return known.is_moving.then_some(known.node);
+        }
+        let is_elsewhere = |known: &&mut Node| known.dentries.iter().any(|it| it.parent != dentry.parent);
+        let node = self.nodes(inode).find(is_elsewhere)?.node;
+        // The kernel gives `ELOOP` if it still has the new parent below the directory.
+        let mut ancestor = dentry.parent_node;
+        for _ in 0..MAX_MOVE_DEPTH {
+            if ancestor == ROOT_NODE {
+                return Some(node);
+            }
+            let inode = self.aliases.get(&ancestor).copied().unwrap_or(InodeId(ancestor));
+            ancestor =
+                self.node(inode, ancestor).filter(|it| it.node != node && !it.is_moving)?.parent_node?;
+        }
+        None
+    }
+
     fn detach_dentries(&mut self, inode: InodeId, node: u64, records: &Records) {
         self.clock += 1;
         let now = self.clock;
@@ -216,7 +251,10 @@ impl Table {
 impl Nodes {
     /// Continues with the nodes that earlier processes saved.
     pub fn restore(records: &Records) -> anyhow::Result<Self> {
-        let (count, inherited) = records.inherit_many(NODE, |known, saved| vec![Node { saved, ..known }])?;
+        let (count, inherited) = records.inherit_many(NODE, |known: Node, saved| {
+            let parent_node = known.dentries.first().map(|dentry| dentry.parent_node);
+            vec![Node { saved, parent_node, ..known }]
+        })?;
         let mut table = Table { known: HashMap::with_capacity(count), ..Table::default() };
         for single in inherited {
             let known = &single[0];
@@ -304,6 +342,48 @@ impl Nodes {
         known.count_lookup(&self.records)
     }
 
+    /// Call before [`Self::select_directory_node`] for a lookup. If another host has moved the directory here from another
+    /// parent, lets its node follow, so that the kernel moves its own record and `..` and `getcwd` are right again.
+    ///
+    /// For that the kernel must get the lock that renames take, without waiting. Otherwise it repeats the call once, and
+    /// the next failure would reach the application. So a thread for which `may_be_renaming` holds, or whose last move
+    /// may have failed, gets a new node. The thread's `GETATTR` for the directory shows that the move has worked.
+    pub fn follow_move(
+        &self,
+        inode: InodeId,
+        dentry: &Dentry,
+        thread: u32,
+        may_be_renaming: impl FnOnce() -> bool,
+    ) {
+        if self.table.lock().node_to_move(inode, dentry).is_none() {
+            return;
+        }
+        let (may_be_renaming, table) = (may_be_renaming(), &mut *self.table.lock());
+        let Some(node) = table.node_to_move(inode, dentry) else { return };
+        table.movers.retain(|_, (_, since)| since.elapsed() < MOVE_RETRY_TIMEOUT);
+        let may_move = !may_be_renaming && !table.movers.contains_key(&thread);
+        let Some(known) = table.node(inode, node) else { return };
+        if may_move {
+            (known.dentries, known.is_moving) = (vec![dentry.clone()], true);
+            known.renamers.rule_out(thread);
+            table.movers.insert(thread, (node, Instant::now()));
+        } else if known.is_moving {
+            table.detach_dentries(inode, node, &self.records);
+        }
+    }
+
+    /// Whether the kernel has the directory `node` under `parent_node`.
+    pub fn is_child(&self, node: u64, parent_node: u64) -> bool {
+        let inode = self.inode(node);
+        self.table.lock().node(inode, node).is_some_and(|known| known.parent_node == Some(parent_node))
+    }
+
+    /// The first name for which `node` was returned, unless it is detached.
+    pub fn first_dentry(&self, node: u64) -> Option<Dentry> {
+        let inode = self.inode(node);
+        self.table.lock().node(inode, node)?.dentries.first().cloned()
+    }
+
     /// As [`Self::select_node`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a
     /// rename come from one thread, so it is enough that a thread which may be renaming the node never finds it under a
     /// second name.
@@ -362,9 +442,14 @@ impl Nodes {
 
     /// `thread` has asked for the attributes of `node`.
     pub fn note_getattr(&self, inode: InodeId, node: u64, thread: u32) {
-        if let Some(known) = self.table.lock().node(inode, node)
-            && known.renamers.rule_out(thread)
-        {
+        let table = &mut *self.table.lock();
+        let has_moved = table.movers.get(&thread).is_some_and(|&(moved, _)| moved == node)
+            && table.movers.remove(&thread).is_some();
+        let Some(known) = table.node(inode, node) else { return };
+        if has_moved && let [dentry] = &known.dentries[..] {
+            (known.parent_node, known.is_moving) = (Some(dentry.parent_node), false);
+        }
+        if known.renamers.rule_out(thread) {
             known.save(&self.records);
         }
     }
@@ -412,7 +497,7 @@ impl Nodes {
     pub fn note_move(&self, inode: InodeId, from: &Dentry, to: &Dentry) {
         for known in self.table.lock().nodes(inode) {
             if known.dentries.contains(from) {
-                known.renamers = Renamers::default();
+                (known.renamers, known.parent_node) = (Renamers::default(), Some(to.parent_node));
             }
             known.dentries.retain(|dentry| dentry != to);
             known
