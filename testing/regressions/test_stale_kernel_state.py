@@ -331,9 +331,11 @@ def test_a_file_can_be_shortened_after_a_write_was_refused(lab):
     expect(outcome is None, f"ftruncate gives {outcome!r}")
 
 
-@known_issue("renamed-fifo-becomes-a-second-fifo")
-def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab):
-    lab.up()
+@pytest.mark.parametrize(
+    "caller", ["visible", pytest.param("hidden", marks=known_issue("renamed-fifo-becomes-a-second-fifo"))]
+)
+def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
     os.mkfifo(lab.path(0, "fifo"))
     reader = os.open(lab.path(0, "fifo"), os.O_RDONLY | os.O_NONBLOCK)
     os.rename(lab.path(1, "fifo"), lab.path(1, "renamed"))

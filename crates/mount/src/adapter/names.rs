@@ -108,8 +108,8 @@ impl Adapter {
         if self.client.is_immutable(inode) {
             return self.view_entry_reply(dentry.parent, attributes);
         }
+        let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
         if kind == Kind::Directory {
-            let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
             if thread.is_some() {
                 self.follow_move(header, inode, dentry);
             }
@@ -125,6 +125,7 @@ impl Adapter {
         let verified = self.nodes.verify(inode, dentry, are_links);
         let node = match kind {
             Kind::File => self.files.select_node(&attributes, fetched_after, header.uid, dentry, &verified),
+            Kind::Fifo | Kind::Socket => self.nodes.select_pipe_node(inode, dentry, &verified, thread),
             _ => self.nodes.select_node(inode, dentry, &verified, |_| true),
         };
         self.nodes.note_owners(node, &attributes);

@@ -18,6 +18,8 @@
 //! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`]. It follows a
 //! move to another parent where it can: see [`Nodes::follow_move`].
 //!
+//! The kernel keeps a FIFO's pipe and a socket's listener with the node, so those [keep theirs](Nodes::select_pipe_node).
+//!
 //! `files` also asks for a new node when another host changes a file's owner or mode.
 //!
 //! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
@@ -29,6 +31,7 @@ use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::access::SentAccess;
 use super::records::{NODE, Records, Saved};
@@ -85,7 +88,7 @@ struct Node {
     made_at: Option<u64>,
     /// When it was last detached from its dentries.
     detached_at: Option<u64>,
-    /// Kept for directories only.
+    /// Kept for directories, FIFOs and sockets.
     renamers: Renamers,
     /// For a directory: the node under which the kernel has it, even if it is detached.
     #[serde(skip)]
@@ -342,6 +345,39 @@ impl Nodes {
         known.count_lookup(&self.records)
     }
 
+    /// As [`Self::select_node`], for a FIFO or a socket. Returns the oldest node even if it is detached, unless the lookup
+    /// may be the second of a rename by `thread`.
+    pub fn select_pipe_node(
+        &self,
+        inode: InodeId,
+        dentry: &Dentry,
+        verified: &[u64],
+        thread: Option<u32>,
+    ) -> u64 {
+        let place = xxh3_64_with_seed(&dentry.name, dentry.parent_node).to_le_bytes();
+        let may_be_moving =
+            |known: &Node| thread.is_some_and(|it| known.renamers.may_be_moving_to(it, &place));
+        let table = &mut *self.table.lock();
+        let fit = table.nodes(inode).enumerate().position(|(age, known)| {
+            known.may_be_returned_for(dentry, verified)
+                || (age == 0 && known.detached_at.is_some() && !may_be_moving(known))
+        });
+        let known = match fit {
+            Some(age) => table.nodes(inode).nth(age).expect("it was just found"),
+            None => table.add(inode, dentry),
+        };
+        if known.detached_at.is_none() && !known.dentries.contains(dentry) {
+            known.dentries.push(dentry.clone());
+        }
+        match thread {
+            // A hard link. The thread cannot be listed under two names.
+            Some(_) if may_be_moving(known) => known.renamers = Renamers::any(),
+            Some(thread) => known.renamers.note_lookup(thread, &place),
+            None => {}
+        }
+        known.count_lookup(&self.records)
+    }
+
     /// Call before [`Self::select_directory_node`] for a lookup. If another host has moved the directory here from another
     /// parent, lets its node follow, so that the kernel moves its own record and `..` and `getcwd` are right again.
     ///
@@ -498,6 +534,8 @@ impl Nodes {
         for known in self.table.lock().nodes(inode) {
             if known.dentries.contains(from) {
                 (known.renamers, known.parent_node) = (Renamers::default(), Some(to.parent_node));
+            } else if known.dentries.is_empty() {
+                known.renamers = Renamers::default();
             }
             known.dentries.retain(|dentry| dentry != to);
             known
@@ -588,6 +626,20 @@ mod tests {
         assert_eq!(look_up(b'b', 0), second);
         nodes.note_getattr(FILE, second, 0);
         assert_ne!(look_up(b'c', 0), second);
+    }
+
+    #[test]
+    fn a_fifo_keeps_its_node_in_a_new_place_unless_the_thread_may_be_renaming_it() {
+        let nodes = Nodes::default();
+        let look_up = |name, thread| {
+            let verified = nodes.verify(FILE, &dentry(name), |_| false);
+            nodes.select_pipe_node(FILE, &dentry(name), &verified, Some(thread))
+        };
+        assert_eq!([look_up(b'a', 1), look_up(b'b', 2)], [7, 7]);
+        assert_ne!(look_up(b'b', 1), 7);
+        assert_ne!(look_up(b'a', 2), 7);
+        nodes.note_getattr(FILE, 7, 1);
+        assert_eq!(look_up(b'b', 1), 7);
     }
 
     #[test]
