@@ -10,6 +10,7 @@ import struct
 import time
 from pathlib import Path
 
+import pytest
 from harness import MIB, checked, expect, in_process, in_thread, known_issue, libc, wait_until, write_file
 
 USER = 5001
@@ -154,8 +155,8 @@ def in_a_container(function):
     return in_process(enter)
 
 
-@known_issue("limited-clients-and-containers-are-trusted-too-far")
-def test_root_in_a_container_cannot_answer_for_a_supervisor(lab):
+@pytest.mark.parametrize("has_keys", [False, True])
+def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys):
     lab.up(mounts=1)
     device, serving = lab.path(0).stat().st_dev, lab.pid("mount-0")
     is_listening = lab.scratch / "listening"
@@ -165,9 +166,10 @@ def test_root_in_a_container_cannot_answer_for_a_supervisor(lab):
         listeners = selectors.DefaultSelector()
         for number in range(4096):
             listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-            listener.bind(
-                f"\0catena-mount/{os.major(device)}:{os.minor(device)}/{os.urandom(8).hex()}{number}"
-            )
+            name = f"catena-mount/{os.major(device)}:{os.minor(device)}/{os.urandom(8).hex()}{number}"
+            listener.bind(f"\0{name}")
+            if has_keys:
+                os.memfd_create(name)
             listener.listen()
             listeners.register(listener, selectors.EVENT_READ)
         is_listening.touch()

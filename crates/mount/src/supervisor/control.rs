@@ -10,7 +10,8 @@
 //! only to a process that can see the supervisor, and has at least its privileges.
 //!
 //! Any user can have a mount of Catena's type, and root runs `catena remount --all` at every upgrade. So the caller
-//! trusts nothing that it finds in `/proc` by its name alone, and takes no descriptor from a supervisor.
+//! trusts nothing that it finds in `/proc` by its name alone, and takes no descriptor from a supervisor. Root in a container can
+//! make a socket and a key of its own, so the caller prefers the key whose process holds the mount's `/dev/fuse`.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -24,7 +25,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{
-    AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, fcntl_get_seals, fstat, memfd_create, statx,
+    AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags, StatxFlags, fcntl_get_seals, fstat, memfd_create, statx,
 };
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
@@ -34,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use super::process::is_readable;
 use super::protocol::Channel;
-use crate::fuse::{DeviceNumber, FILE_SYSTEM_TYPE};
+use crate::fuse::{DeviceNumber, FILE_SYSTEM_TYPE, with_deadline};
 
 const MAX_WAITING_CALLERS: i32 = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -106,6 +107,16 @@ impl Caller {
     }
 }
 
+/// What shows that a process is a mount's supervisor.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    /// It has the mount's `/dev/fuse`, which Linux shows from 6.16 on.
+    ThisDevice,
+    /// It has `/dev/fuse` open, which containers normally cannot.
+    SomeDevice,
+    None,
+}
+
 /// A Catena mount on this host, seen from another process.
 pub struct RunningMount {
     /// One of the places where it is mounted.
@@ -166,14 +177,19 @@ impl RunningMount {
         );
         let outcome: Result<(), String> =
             supervisor.receive_without_descriptors().context("the mount has stopped")?;
-        outcome.map(|()| true).map_err(anyhow::Error::msg)
+        outcome.map_err(anyhow::Error::msg)?;
+        ensure!(key.is_some(), "another process has answered in place of its supervisor");
+        Ok(true)
     }
 
     /// Also returns the supervisor's key, if this process can open it. The key is found first, because the supervisor
     /// waits only briefly for the request. Without a key, the supervisor still gives its reason for refusing.
     fn connect(&self, limit: Duration) -> Result<Option<(Channel, Option<OwnedFd>)>> {
         let (listeners, deadline) = (self.listeners()?, Instant::now() + limit);
-        let with_keys = self.keys(&listeners).map(|(name, key)| (name, Some(key)));
+        let with_keys = [Evidence::ThisDevice, Evidence::SomeDevice, Evidence::None]
+            .into_iter()
+            .flat_map(|evidence| self.keys(&listeners, evidence))
+            .map(|(name, key)| (name, Some(key)));
         for (name, key) in with_keys.chain(listeners.iter().map(|(name, _)| (name.clone(), None))) {
             // Any user can fill the socket's queue, so this waits for a place in it.
             let (socket, left) =
@@ -211,16 +227,41 @@ impl RunningMount {
         peer_of(socket).ok().filter(|peer| peer.uid == self.owner).map(|peer| peer.pid).ok_or(Errno::PERM)
     }
 
-    /// The keys that the mount's owner has made for this mount, each with its socket's name. The processes of
-    /// `listeners` are searched first. They are the wrong ones if `/proc` belongs to another PID namespace.
-    fn keys(&self, listeners: &[(String, libc::pid_t)]) -> impl Iterator<Item = (String, OwnedFd)> {
-        let entries = |directory: PathBuf| {
-            fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+    /// The keys that the mount's owner has made for this mount, in processes with this `evidence`, each with its socket's
+    /// name. The processes of `listeners` are searched first. They are the wrong ones if `/proc` belongs to another PID
+    /// namespace.
+    fn keys(
+        &self,
+        listeners: &[(String, libc::pid_t)],
+        evidence: Evidence,
+    ) -> impl Iterator<Item = (String, OwnedFd)> {
+        let likely = BTreeSet::from_iter(listeners.iter().map(|(_, process)| format!("/proc/{process}")));
+        let processes = likely.into_iter().map(PathBuf::from).chain(entries("/proc".into()));
+        processes.flat_map(move |process| {
+            let links = entries(process.join("fd")).filter(|link| self.key_name(link).is_some());
+            let mut keys = links.filter_map(|link| self.open_key(&link)).peekable();
+            let is_wanted = keys.peek().is_some() && self.evidence_in(&process) == evidence;
+            is_wanted.then_some(keys).into_iter().flatten()
+        })
+    }
+
+    fn evidence_in(&self, process: &Path) -> Evidence {
+        let DeviceNumber(major, minor) = self.device;
+        let connection = format!("fuse_connection:\t{}", u64::from(major) << 20 | u64::from(minor));
+        let devices = Vec::from_iter(entries(process.join("fd")).filter(|link| is_fuse_device(link)));
+        if devices.is_empty() {
+            return Evidence::None;
+        }
+        let notes = process.join("fdinfo");
+        let names_this_mount = move |link: &PathBuf| {
+            let text = link.file_name().and_then(|number| fs::read_to_string(notes.join(number)).ok());
+            text.is_some_and(|text| text.lines().any(|line| line == connection))
         };
-        let likely = listeners.iter().map(|(_, process)| PathBuf::from(format!("/proc/{process}")));
-        let links =
-            likely.chain(entries("/proc".into())).flat_map(move |process| entries(process.join("fd")));
-        links.filter(|link| self.key_name(link).is_some()).filter_map(|link| self.open_key(&link))
+        // The descriptor may be another by now, which can take for ever to describe.
+        match with_deadline(move || devices.iter().any(names_this_mount)) {
+            Some(true) => Evidence::ThisDevice,
+            _ => Evidence::SomeDevice,
+        }
     }
 
     /// The name in a link of `/proc/PID/fd`, if it looks like that of one of this mount's keys.
@@ -247,6 +288,18 @@ impl RunningMount {
         let name = self.key_name(&link)?;
         Some((name, fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link).ok()?.into()))
     }
+}
+
+fn entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn is_fuse_device(link: &Path) -> bool {
+    const FUSE_DEVICE: (u32, u32) = (10, 229);
+    statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).is_ok_and(|found| {
+        let is_device = FileType::from_raw_mode(found.stx_mode.into()) == FileType::CharacterDevice;
+        is_device && (found.stx_rdev_major, found.stx_rdev_minor) == FUSE_DEVICE
+    })
 }
 
 fn name_prefix(DeviceNumber(major, minor): DeviceNumber) -> String {
