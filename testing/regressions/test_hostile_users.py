@@ -140,6 +140,21 @@ def test_groups_and_capabilities_still_count_after_another_hosts_chmod(lab):
     expect(outcomes[:2] == [None, None] and isinstance(outcomes[2], PermissionError), f"{outcomes}")
 
 
+def test_roots_link_that_a_user_has_moved_into_a_sticky_directory_is_not_followed(lab):
+    lab.up(mounts=1)
+    home, shared, victim = (lab.path(0, name) for name in ("home", "shared", "victim"))
+    for directory in home, shared, victim:
+        directory.mkdir()
+    os.chown(home, USER, USER)
+    shared.chmod(0o1777)
+    # As after root has unpacked her archive.
+    (home / "link").symlink_to(victim)
+    assert in_process(os.rename, home / "link", shared / "hers", user=USER).outcome(20) is None
+    lab.catena("snapshot", "create", victim, "monday")
+    delete = lab.catena("snapshot", "delete", shared / "hers", "monday", check=False)
+    expect(delete.status != 0, "root deleted another user's snapshot through her link")
+
+
 def in_a_container(function):
     """Runs it as root, with a PID namespace of its own and no capabilities."""
 

@@ -18,6 +18,7 @@ use rustix::process::geteuid;
 use super::show;
 
 pub const NO_FOLLOW: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+const WRITABLE_BY_OTHERS: u32 = 0o022;
 /// As in Linux.
 const MAX_LINKS: u32 = 40;
 
@@ -76,7 +77,8 @@ impl Walk {
             self.reached = path;
             return Ok(());
         }
-        if !self.is_trusted {
+        // Even in a sticky directory, a user can add one of root's links, by a hard link or from a directory of hers.
+        if !self.is_trusted || self.reached.symlink_metadata()?.mode() & WRITABLE_BY_OTHERS != 0 {
             return Err(io::Error::other(format!(
                 "{} is a symbolic link that another user could have put there; give the path that you mean without it",
                 show(&path)
@@ -87,11 +89,9 @@ impl Walk {
     }
 }
 
-/// Others may add entries to a sticky directory, but those entries are then theirs, unless they are hard links.
+/// Others may add entries to a sticky directory, but cannot move a directory there that is closed to them.
 fn is_closed_to_others(found: &Metadata) -> bool {
-    let is_closed = match found.is_symlink() {
-        true => found.nlink() == 1,
-        false => found.mode() & 0o022 == 0 || found.mode() & Mode::SVTX.bits() != 0,
-    };
+    let is_closed =
+        found.is_symlink() || found.mode() & WRITABLE_BY_OTHERS == 0 || found.mode() & Mode::SVTX.bits() != 0;
     is_closed && [0, geteuid().as_raw()].contains(&found.uid())
 }
