@@ -128,10 +128,14 @@ pub struct RunningMount {
 impl RunningMount {
     /// The mounts in this mount namespace. One that has bind mounts is listed once.
     pub fn all() -> Result<Vec<Self>> {
-        let mut mounts = Self::with_bind_mounts()?;
-        mounts.sort_by_key(|mount| mount.device);
+        Self::with_bind_mounts().map(Self::in_order)
+    }
+
+    /// Root's come first, because a user can have many mounts, and keep the caller waiting for minutes at each.
+    fn in_order(mut mounts: Vec<Self>) -> Vec<Self> {
+        mounts.sort_by_key(|mount| (mount.owner != 0, mount.device));
         mounts.dedup_by_key(|mount| mount.device);
-        Ok(mounts)
+        mounts
     }
 
     /// The mount on `path`. Sends no request to the mount if `path` is absolute and has no symbolic links.
@@ -350,6 +354,14 @@ mod tests {
         assert!(RunningMount::parse(b"91 25 0:53 / /mnt rw - fuse.sshfs host rw,user_id=0").is_none());
         let forged = RunningMount::parse(b"92 25 0:54 / /mnt rw - fuse.catena a,user_id=0,b rw,user_id=17");
         assert_eq!(forged.unwrap().owner, 17);
+    }
+
+    #[test]
+    fn no_users_mount_is_remounted_before_roots() {
+        let mount =
+            |(minor, owner)| RunningMount { path: PathBuf::new(), device: DeviceNumber(0, minor), owner };
+        let mounts = RunningMount::in_order([(52, 0), (51, 17), (52, 0)].map(mount).into());
+        assert_eq!(Vec::from_iter(mounts.iter().map(|mount| mount.owner)), [0, 17]);
     }
 
     #[test]
