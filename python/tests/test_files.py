@@ -340,5 +340,9 @@ def drop_a_write(home, mounted, then):
     return others
 
 
+def test_no_client_publishes_a_file_whose_writes_another_client_dropped(home, mounted):
+    assert drop_a_write(home, mounted, 'attempt(catena.Client().rename, path, path + ".done")') == [errno.EIO]
+
+
 def test_closing_a_client_reports_writes_that_were_dropped_earlier(home, mounted):
     assert drop_a_write(home, mounted, "attempt(client.close)") == [errno.EIO]

@@ -3,6 +3,7 @@
 import gzip
 import pickle
 import shutil
+import signal
 from contextlib import suppress
 
 import fsspec
@@ -96,6 +97,20 @@ def test_a_move_is_a_rename(fs, home):
     fs.mv(f"{home}/*.x", f"{home}/into")
     assert fs.find(home) == [f"{home}/into/{name}" for name in ("1.x", "2.x", "f")]
     assert fs.info(f"{home}/into/f")["ino"] == inode
+
+
+def test_a_move_saves_what_another_client_of_the_process_has_written(home, mounted):
+    program = """
+        import fsspec
+        fs = fsspec.filesystem("catena")
+        fs.exists(path)
+        file = client.open(path + "/new", "wb")
+        file.write(bytes([7]) * 1000000)
+        fs.mv(path + "/new", path + "/done")
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    assert interpreter(program, home).wait(60) == -signal.SIGKILL
+    assert (mounted[0] / "done").read_bytes() == bytes([7]) * 1000000
 
 
 def test_a_move_between_volumes_copies_the_tree_as_it_is(fs, home):
