@@ -162,6 +162,7 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [Page invalidation](page-invalidation.md) | When a mapping's pages are dropped, so that it sees other hosts' writes |
+| [The lease for pages](leased-pages.md) | Why another host's write waits until a mapping's pages have been dropped, and what that costs |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
 

@@ -6,6 +6,8 @@ values, with no error. Now the mount remembers what each page held when the kern
 bytes that differ. Where it cannot tell, the write-back fails with `EIO`. No value is now lost in that run, but hosts
 write back one at a time, so more hosts do not fill a mapping faster.
 
+Pages no longer lag, as some do below: see [the lease for pages](leased-pages.md).
+
 The code is `mount/src/kernel/baselines.rs` and `client/src/write/merge.rs`.
 
 ## How we knew

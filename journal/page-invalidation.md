@@ -6,6 +6,8 @@ cases. Now the pages are dropped in the one function through which every lease o
 when the host's session runs out by its own clock, and once a second while the file is shared with other hosts that may
 write it. We did not measure the cost of refilling them.
 
+Pages no longer lag, as some do below: see [the lease for pages](leased-pages.md).
+
 The code is `client/src/read/pages.rs`.
 
 ## How we knew

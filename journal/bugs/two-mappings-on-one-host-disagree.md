@@ -1,14 +1,18 @@
-# Two mappings of one file on one host disagree
+# Two mappings of one file on one host disagreed
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
-**How it showed.** After another host's `chmod` or rename, a store through one mapping was seen neither by the host's other mapping nor by `pread`.
-The other mapping could miss it for ever, even after `msync`.
+**How it showed.** After another host's `chmod` or rename, a store through one mapping was seen neither by the host's other mapping nor by
+`pread`. The other mapping could miss it for ever, even after `msync`.
 
-**Cause.** The file gets a second FUSE node, with its own pages, unless the first already has pages. A write-back through one node does not drop the
-other's pages.
+**Cause.** The file gets a second FUSE node, with its own pages, unless the first already has pages. A write-back through one node does not
+drop the other's pages.
 
-**Fix.** Not yet attempted. Keep a node that is open for writing, and drop the other nodes' pages after a write-back or a copy.
+**Fix.** Only one of a file's nodes has any one page. Before a page is read through one node, the same range is written back and dropped in
+the others. So is the range of a `read`.
+
+**Cost.** Two such mappings that use the same pages take turns, at a millisecond or more each. One instruction that needs the same page
+through both, as a `memcpy` from one to the other can, repeats until its process is signalled.
 
 **Test.** `test_a_store_is_seen_at_once_on_its_host` and `test_a_synced_store_reaches_the_hosts_other_mapping` in
 `testing/regressions/test_stale_kernel_state.py`.

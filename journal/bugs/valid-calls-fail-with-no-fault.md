@@ -2,15 +2,13 @@
 
 **Status:** open. **Kind:** broken promise. **Area:** the kernel's cache.
 
-**How it showed.** A hidden caller's `pwrite` or `ftruncate` at a remembered size gives `EINTR`, and its `RWF_NOAPPEND` gives `EOPNOTSUPP`. A store
-over another host's earlier, synced write gives `EIO` from `msync`. After any failed write, `ftruncate` fails on that descriptor. A rename in a sticky
+**How it showed.** A hidden caller's `pwrite` or `ftruncate` at a remembered size gives `EINTR`, and its `RWF_NOAPPEND` gives `EOPNOTSUPP`. After any failed write, `ftruncate` fails on that descriptor. A rename in a sticky
 directory gives `ESTALE` if the files are replaced twice during the call.
 
-**Cause.** FUSE hides what the caller meant, and the mount prefers an error that changes nothing to a guess. The store fails because it was made in a
-stale page.
+**Cause.** FUSE hides what the caller meant, and the mount prefers an error that changes nothing to a guess.
 
-**Fix.** Not yet attempted. Current pages would cure the store. The others need the kernel to pass on the call's flags, and to mark its own truncates.
+**Fix.** Not yet attempted. They need the kernel to pass on the call's flags, and to mark its own truncates.
 
-**Test.** `test_a_hidden_callers_valid_call_succeeds`, `test_a_store_over_another_hosts_synced_write_succeeds` and
+**Test.** `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because
 it needs two renames inside one call.

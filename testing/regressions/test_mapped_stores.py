@@ -1,10 +1,14 @@
 """A store to a mapping is in the file once it has been synced, or else the sync fails."""
 
+import fcntl
 import os
 import signal
+import struct
 import urllib.request
 
+import pytest
 from harness import (
+    MIB,
     PAGE,
     Mapping,
     attempt,
@@ -70,7 +74,8 @@ def test_a_new_name_is_given_only_once_the_stores_are_durable(lab):
     expect(found == [b"abcd"] * 3, f"without their host, the files have {found}")
 
 
-def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab):
+@pytest.mark.parametrize("write_back", ["waiting", "answered"])
+def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab, write_back):
     lab.up()
     here, there = lab.paths("array.new")
     write_file(there, b"old")
@@ -85,12 +90,194 @@ def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab):
 
     writer = in_process(fill)
     os.waitpid(writer.pid, os.WUNTRACED)
-    lab.each("pause", "meta-0", *lab.servers())
+    paused = lab.servers() + ["meta-0"] * (write_back == "waiting")
+    lab.each("pause", *paused)
     writer.kill(signal.SIGCONT)
-    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the write-back waits")
+    if write_back == "waiting":
+        wait_until(lambda: calls_in_progress(lab, "mount-0"), "the write-back waits")
+    else:
+        writer.result()
     lab.crash("mount-0")
-    lab.each("resume", "meta-0", *lab.servers())
+    lab.each("resume", *paused)
     writer.result()
     renamed = attempt(os.rename, here, lab.path(0, "array"))
     found = renamed or read_file(lab.path(1, "array"))
     expect(isinstance(found, OSError) or found == b"new", f"the rename published {found}")
+
+
+def number(value):
+    return struct.pack("<Q", value)
+
+
+def mapped_by_one_host(lab, age, name="file"):
+    """A page of zeros: host 0's descriptor and mapping of it, and host 1's descriptor."""
+    here, there = lab.paths(name)
+    write_file(there, bytes(4 * PAGE))
+    if age == "old":  # Hosts share the pages of an old file, and take turns with those of a new one.
+        os.utime(there, (0, 0))
+    ours = opened(here)
+    return ours, Mapping(ours, 4 * PAGE), opened(there)
+
+
+@pytest.mark.parametrize("age", ["new", "old"])
+@pytest.mark.parametrize("written, stored", [(7, 0), (256, 1)])
+def test_a_store_replaces_the_value_that_another_host_has_synced(lab, age, written, stored):
+    lab.up()
+    for trial in range(5):
+        ours, mapping, theirs = mapped_by_one_host(lab, age, f"file-{trial}")
+        for descriptor in [ours, theirs] * 5 * (age == "new"):  # Taking turns makes the file shared.
+            os.pwrite(descriptor, b"x", 3 * PAGE)
+        assert mapping.load(0, 8) == number(0)
+        os.pwrite(theirs, number(written), 0)
+        os.fsync(theirs)
+        mapping.store(0, number(stored))
+        mapping.sync()
+        found = os.pread(theirs, 8, 0)
+        expect(found == number(stored), f"{written} and then {stored} were synced, and the file has {found}")
+
+
+@pytest.mark.parametrize("age", ["new", "old"])
+def test_another_hosts_write_replaces_a_value_that_was_stored_before_it(lab, age):
+    lab.up()
+    for trial in range(5):
+        _, mapping, theirs = mapped_by_one_host(lab, age, f"file-{trial}")
+        mapping.store(0, number(1))
+        os.pwrite(theirs, number(256), 0)
+        os.fsync(theirs)
+        outcomes = [attempt(mapping.sync), os.pread(theirs, 8, 0)]
+        expect(outcomes == [None, number(256)], f"msync and a read give {outcomes}")
+
+
+@pytest.mark.parametrize("age", ["new", "old"])
+def test_two_hosts_stores_to_one_word_never_mix(lab, age):
+    lab.up()
+    for trial in range(5):
+        _, first, theirs = mapped_by_one_host(lab, age, f"file-{trial}")
+        second = Mapping(theirs, PAGE)
+        first.store(0, number(1))
+        second.store(0, number(256))
+        errors = [error for mapping in (first, second) if (error := attempt(mapping.sync))]
+        found = read_file(lab.path(0, f"file-{trial}"), 0, 8)
+        expect(found in (number(1), number(256)), f"1 and 256 were stored, and the file has {found}")
+        expect(age == "old" or not errors, f"msync gives {errors}")
+
+
+def test_hosts_count_together_in_a_mapping_under_a_lock(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "counter"), number(0))
+
+    def count(host):
+        mapping, lock = Mapping(opened(lab.path(host, "counter")), 8), opened(lab.path(host, "lock"))
+        for _ in range(100):
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            mapping.store(0, number(struct.unpack("<Q", mapping.load(0, 8))[0] + 255))
+            mapping.sync()
+            fcntl.flock(lock, fcntl.LOCK_UN)
+
+    outcomes = [call.outcome(120) for call in [in_process(count, host) for host in range(3)]]
+    found = read_file(lab.path(0, "counter"))
+    expect(
+        outcomes == [None] * 3 and found == number(300 * 255), f"the hosts end with {outcomes} and {found}"
+    )
+
+
+@pytest.mark.parametrize("use", ["loads", "stores"])
+def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
+    lab.up()
+    size, done = 8 * MIB, lab.scratch / "done"
+    write_file(lab.path(1, "file"), bytes(size))
+
+    def scan(start):
+        descriptor = os.open(lab.path(0, "file"), os.O_RDWR if use == "stores" else os.O_RDONLY)
+        mapping, passes = Mapping(descriptor, size, writable=use == "stores"), 0
+        while not done.exists() or passes < 2:
+            for offset in range(start, size, 4 * PAGE):
+                mapping.store(offset, b"s") if use == "stores" else mapping.load(offset, 1)
+            passes += 1
+            (lab.scratch / f"scanned-{start}").touch()
+
+    def write():
+        descriptor, writes = opened(lab.path(1, "file")), 0
+        while writes < 100 or len(list(lab.scratch.glob("scanned-*"))) < 4:
+            os.pwrite(descriptor, b"w", writes % 2048 * PAGE + 100)
+            writes += 1
+        done.touch()
+
+    calls = [in_process(write)] + [in_process(scan, start * PAGE) for start in range(4)]
+    outcomes = [call.outcome(40) for call in calls]
+    expect(outcomes == [None] * 5, f"the writer and the mappings end with {outcomes}")
+
+
+def test_a_host_with_modified_pages_can_truncate_the_file(lab):
+    lab.up()
+    ours, mapping, theirs = mapped_by_one_host(lab, "new")
+    mapping.store(0, b"s" * 4 * PAGE)
+    expect(attempt(os.ftruncate, ours, PAGE + 1) is None, "the truncate does not succeed")
+    mapping.sync()
+    found = os.pread(theirs, 4 * PAGE, 0)
+    expect(found == b"s" * (PAGE + 1), f"the file has {summary(found)}")
+
+
+def test_a_write_back_keeps_the_footer_that_another_host_has_replaced(lab):
+    lab.up()
+    body = 4000 * PAGE + 100
+    for trial in range(3):
+        here, there = lab.paths(f"file-{trial}")
+        write_file(there, b"." * body + b"old footer")
+        ours, theirs = opened(here), opened(there)
+        mapping = Mapping(ours, body)
+        for offset in range(0, body, PAGE):
+            mapping.store(offset, b"s")
+        os.ftruncate(theirs, body)
+        # On seeing the smaller size, the kernel zeroes the end of its last page.
+        first_look = in_thread(os.fstat, ours)
+        first_look.has_ended(0.03)
+        os.pwrite(theirs, b"new footer", body)
+        os.fsync(theirs)
+        os.fstat(ours)
+        first_look.result()
+        mapping.sync()
+        found = os.pread(theirs, 20, body)
+        expect(found == b"new footer", f"the synced footer has become {found}")
+
+
+def grown_by_another_host(lab):
+    """Host 0's mapping of two pages, of which only 100 bytes existed when it was made."""
+    here, there = lab.paths("file")
+    write_file(here, b"a" * 100)
+    mapping = Mapping(opened(here), 2 * PAGE)
+    write_file(there, b"b" * (2 * PAGE - 100), 100)
+    return mapping
+
+
+def test_a_store_to_bytes_that_another_host_has_added_is_saved(lab):
+    lab.up()
+    mapping = grown_by_another_host(lab)
+    mapping.store(200, b"stored")
+    expect(mapping.try_load(PAGE, 1) == b"b", "the second page is not in the mapping")
+    mapping.sync()
+    found = read_file(lab.path(1, "file"), 200, 6)
+    expect(found == b"stored", f"the file has {found}")
+
+
+def read_slowly_into_a_mapping(lab, meanwhile):
+    data = os.urandom(MIB)
+    write_file(lab.path(1, "source"), data)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, MIB)
+    array = Mapping(target, MIB)
+    array.load(0, MIB)
+    lab.each("pause", *lab.servers())
+    read = in_thread(libc.pread, source, array.address, MIB, 0)
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
+    other_call = in_thread(meanwhile).settle(1)
+    lab.each("resume", *lab.servers())
+    other_call.result()
+    is_confirmed = read.result() == MIB and attempt(array.sync) is None
+    expect(not is_confirmed or read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
+
+
+def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
+    lab.up()
+    here, there = lab.paths("array")
+    read_slowly_into_a_mapping(lab, lambda: [os.close(os.open(here, os.O_RDONLY)), here.stat(), there.stat()])

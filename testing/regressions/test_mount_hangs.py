@@ -20,7 +20,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     wait_until,
     write_file,
@@ -54,7 +53,6 @@ def open_around_a_rename(lab, size, flags=0):
     return before, os.open(lab.path(0, "renamed"), os.O_RDWR | flags)
 
 
-@known_issue("writes-to-a-renamed-mapped-file-deadlock", sometimes=True)
 def test_large_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
     lab.up()
     writers, size = 16, 16 * MIB
@@ -81,7 +79,6 @@ def test_large_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
         call.result()
 
 
-@known_issue("writes-to-a-renamed-mapped-file-deadlock", sometimes=True)
 def test_asynchronous_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
     lab.up()
     before, after = open_around_a_rename(lab, 32 * MIB, os.O_DIRECT)
@@ -149,7 +146,6 @@ def test_a_remount_with_a_program_on_the_mount_succeeds_or_is_refused(lab):
     expect(listing == ["catena"], f"after the remount a listing gives {listing!r}")
 
 
-@known_issue("msync-blocks-other-files")
 @pytest.mark.parametrize("call", ["page fault", "release of a lock"])
 def test_a_stalled_msync_leaves_other_files_alone(lab, call):
     lab.up()

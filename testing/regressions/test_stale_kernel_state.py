@@ -51,7 +51,6 @@ def read_asynchronously(descriptor, offset, length):
     return read.buffer[: read.wait()]
 
 
-@known_issue("mapping-lags-behind-another-hosts-write")
 @pytest.mark.parametrize("call", ["load", "sendfile", "splice"])
 def test_cached_pages_show_another_hosts_synced_write(lab, call):
     lab.up()
@@ -73,8 +72,16 @@ def test_cached_pages_show_another_hosts_synced_write(lab, call):
         expect(found == value, f"{call} gives {found} after another host synced {value}")
 
 
-@known_issue("mapping-stays-stale-on-a-cut-off-host")
-@pytest.mark.parametrize("fault", ["cut behind a modified page", "cut and crash", "frozen process"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "cut behind a modified page",
+        "cut and crash",
+        "cut and crash behind a modified page",
+        "frozen process",
+        pytest.param("frozen supervisor", marks=known_issue("mapping-stays-stale-on-a-cut-off-host")),
+    ],
+)
 def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
     lab.up()
     here, there = lab.paths("file")
@@ -82,13 +89,15 @@ def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
     mapping, last = Mapping(os.open(here, os.O_RDWR), MIB), MIB - 3
     time.sleep(2)  # The pages of a file that was just written are dropped once more.
     assert mapping.load(last, 3) == b"ooo"
-    if fault == "cut behind a modified page":
+    if "modified page" in fault:
         mapping.store(0, b"x")
     if fault == "frozen process":
         lab.signal(signal.SIGSTOP, "mount-0")
+    elif fault == "frozen supervisor":
+        lab.do("pause", "mount-0")
     else:
         lab.do("cut", "mount-0")
-    if fault == "cut and crash":
+    if "crash" in fault:
         lab.do("crash", "mount-0")
     write_file(there, b"new", last)
     is_gone = eventually(lambda: attempt(mapping.try_load, last, 3, seconds=10) != b"ooo", 15)
@@ -195,7 +204,6 @@ def open_before_and_after(lab, change):
     return before, os.open(here, os.O_RDWR)
 
 
-@known_issue("two-mappings-on-one-host-disagree")
 @pytest.mark.parametrize("change", ["chmod", "rename"])
 def test_a_store_is_seen_at_once_on_its_host(lab, change):
     lab.up()
@@ -208,7 +216,6 @@ def test_a_store_is_seen_at_once_on_its_host(lab, change):
         expect(seen == [value, value], f"after a store of {value}, the other mapping and pread give {seen}")
 
 
-@known_issue("two-mappings-on-one-host-disagree")
 def test_a_synced_store_reaches_the_hosts_other_mapping(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -223,7 +230,6 @@ def test_a_synced_store_reaches_the_hosts_other_mapping(lab):
         expect(is_seen, f"20 s after {value} was synced, the other mapping has {other.load(0, 1)}")
 
 
-@known_issue("store-beside-a-pwrite-gives-eio")
 def test_a_store_and_a_pwrite_to_the_same_bytes_both_succeed(lab):
     lab.up(mounts=1)
     path, end = lab.path(0, "file"), time.monotonic() + 15
@@ -303,7 +309,6 @@ def test_a_hidden_callers_valid_call_succeeds(lab, call):
     expect(isinstance(outcome, int), f"{call} gives {outcome!r}")
 
 
-@known_issue("valid-calls-fail-with-no-fault")
 def test_a_store_over_another_hosts_synced_write_succeeds(lab):
     lab.up()
     for number in range(10):

@@ -178,7 +178,6 @@ def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
         expect(not has_happened, "the write gave EINTR, and its bytes are in the file")
 
 
-@known_issue("mapped-stores-are-lost-at-sigterm")
 def test_sigterm_saves_the_stores_to_a_mapping(lab):
     lab.up()
     here, there = lab.paths("file")

@@ -281,7 +281,21 @@ impl Core {
         file: Option<&OpenFile>,
         changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
+        let truncates = u32::from(changes.size.is_some());
+        inode.state.lock().pages.truncates += truncates;
+        let outcome = self.apply_changes(inode, file, changes);
+        inode.state.lock().pages.truncates -= truncates;
+        outcome
+    }
+
+    fn apply_changes(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        file: Option<&OpenFile>,
+        changes: meta::AttributeChanges,
+    ) -> Result<meta::Attributes> {
         let mut state = inode.state.lock();
+        inode.await_write_backs(&mut state)?;
         let errors_at_start = state.errors.counts();
         let check = |state: &State| match file {
             Some(file) => file.check_writes(state),

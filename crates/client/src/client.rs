@@ -151,6 +151,8 @@ pub(crate) struct Core {
     pub tasks: Arc<ThreadPool>,
     /// [`Client::shutdown`] has begun, and may already have flushed any file.
     is_stopping: AtomicBool,
+    /// See [`Client::end_stores`].
+    pub refuses_pages: AtomicBool,
 }
 
 /// A client that has reached the cluster and has no session yet, so it can wait beside the client that it will replace.
@@ -272,6 +274,7 @@ impl Core {
             tasks: ThreadPool::new("task", TASK_THREADS),
             recovery,
             is_stopping: AtomicBool::new(false),
+            refuses_pages: AtomicBool::new(false),
         }
     }
 
@@ -286,6 +289,7 @@ impl Core {
         for inode in self.inodes.watched() {
             let mut state = inode.state.lock();
             let errors = state.errors.counts();
+            inode.await_write_backs(&mut state)?;
             self.await_appends(&inode, &mut state)?;
             self.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
             outcome = outcome.and(state.errors.check_writes_since(&errors));

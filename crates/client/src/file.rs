@@ -13,6 +13,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::PendingUnlocks;
+use crate::write::Owner;
 use crate::{Attributes, Client, Creator, Error, Handle, OpenOptions, Result, interrupt};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +66,10 @@ impl Client {
     /// `ESTALE` means that the file vanished after its name was looked up: look it up again.
     pub fn open(&self, inode: InodeId, options: OpenOptions) -> Result<Handle> {
         self.core.open(self.core.inode(inode)?, Kind::File, options)
+    }
+
+    pub fn is_open(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().opens > 0)
     }
 
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
@@ -229,8 +234,11 @@ impl Core {
     /// saves meta a commit, and the file's next reader a recall. A later write acquires ownership again.
     fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
         let mut state = file.lock_in_valid_session()?;
+        file.inode.await_write_backs(&mut state)?;
+        // A mapping may outlive a flush, and would lose its pages with the ownership.
+        let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;
         let steps_down =
-            state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || owner.has_changes());
+            state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || is_done(owner));
         if steps_down && state.writable_opens == 1 {
             if closing == Closing::KernelFlush && self.propose(&file.inode, &mut state)? {
                 return file.check_safe(&state);

@@ -51,11 +51,13 @@ impl Core {
     /// A write lease that is given back spares the file the fence that a takeover would need.
     fn stop_writing(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
+        inode.await_write_backs(&mut state)?;
         self.await_appends(inode, &mut state)?;
         inode.wait_while(&mut state, |state| state.is_giving_up_mode)?;
         let is_sharing = state.owner.is_none();
+        // No request is being served, so a drop could not finish. The successor drops the pages.
         let release = (state.mode.epoch())
-            .map(|_| self.give_up_mode(inode, &mut state, AfterCommit::Release))
+            .map(|_| self.give_up_mode_at_once(inode, &mut state, AfterCommit::Release))
             .transpose()?;
         state.try_save()?;
         drop(state);

@@ -24,9 +24,10 @@ use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
+use crate::read::pages::Pages;
 use crate::recovery::InodeRecords;
 use crate::session::Session;
-use crate::write::{Owner, PendingAppends, RangeLeases, Streams};
+use crate::write::{Owner, PendingAppends, RangeLeases, Streams, WriteBacks};
 use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -74,7 +75,7 @@ impl Inode {
 
 pub(crate) struct State {
     pub id: InodeId,
-    invalidator: Arc<Invalidator>,
+    pub invalidator: Arc<Invalidator>,
     /// The highest serial in any reply or recall for this inode.
     pub serial: Serial,
     /// Meta keeps the inode alive for this client.
@@ -101,8 +102,9 @@ pub(crate) struct State {
 
     pub mode: LeaseMode,
     pub lease_generation: u64,
-    /// A cache above this client may have [pages](crate::read::pages) of the file, whether it is open or not.
-    pub has_pages: bool,
+    /// A cache above this client may have pages of the file, whether it is open or not.
+    pub pages: Pages,
+    pub write_backs: WriteBacks,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
     pub frozen: FrozenChunks,
@@ -117,8 +119,6 @@ pub(crate) struct State {
     pub committing_epoch: Option<Epoch>,
     /// The epoch of the last ownership that ended. A late grant of that epoch is ignored.
     pub ended_epoch: Epoch,
-    /// When this client last gave up ownership because of a recall.
-    pub recalled_at: Moment,
     /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
     pub is_giving_up_mode: bool,
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
@@ -150,7 +150,6 @@ pub(crate) struct State {
 #[derive(Default)]
 pub(crate) struct SharedUse {
     pub last_used: Moment,
-    pub pages_dropped: Moment,
     /// Under this epoch, meta keeps appends from being overtaken by overwrites below this offset.
     pub overwritable: Option<(Epoch, u64)>,
     /// A write failed, and may still land.
@@ -194,7 +193,8 @@ impl State {
             entries: Vec::new(),
             mode: LeaseMode::None,
             lease_generation: 0,
-            has_pages: false,
+            pages: Pages::default(),
+            write_backs: WriteBacks::default(),
             layout: Layout::default(),
             frozen: FrozenChunks::default(),
             data: FileData::default(),
@@ -204,7 +204,6 @@ impl State {
             owner: None,
             committing_epoch: None,
             ended_epoch: Epoch(0),
-            recalled_at: Moment::ZERO,
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
             shared: SharedUse::default(),
@@ -255,7 +254,8 @@ impl State {
             Want::Status => self.names && self.knows_contents(),
             Want::Read => self.mode != LeaseMode::None,
             Want::Write | Want::WriteSlice => self.mode.epoch().is_some(),
-            Want::Own => self.owner.is_some(),
+            Want::Own | Want::WriteBack | Want::Map => self.owner.is_some(),
+            Want::Cache => self.mode == LeaseMode::Cached || self.owner.is_some(),
         }
     }
 
@@ -279,6 +279,7 @@ impl State {
             || self.mode.epoch().is_some()
             || self.is_giving_up_mode
             || !self.pending_appends.is_empty()
+            || !self.write_backs.is_empty()
     }
 
     /// Whether the inode must stay in the cache, even without a hold, for a later sync to report dropped writes.
@@ -292,6 +293,7 @@ impl State {
             || self.owner.is_some()
             || self.is_giving_up_mode
             || !self.pending_appends.is_empty()
+            || !self.write_backs.is_empty()
             || (self.unlinked && self.held)
     }
 
@@ -365,12 +367,14 @@ impl State {
         if stays_shared {
             self.layout.overlay(layout);
         } else {
-            if mode != self.mode || self.is_directory() {
+            if self.mode == LeaseMode::Cached && matches!(mode, LeaseMode::Owned(_)) {
+                // No other host could write in between, so the pages stay.
+                self.leave_mode();
+            } else if mode != self.mode || self.is_directory() {
                 self.end_mode();
             }
             self.layout = layout.clone();
             self.shared.last_used = Moment::now();
-            self.shared.pages_dropped = self.shared.last_used;
         }
         self.mode = mode;
         self.frozen = FrozenChunks::of(info);
@@ -378,22 +382,20 @@ impl State {
         self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
-            self.owner = Some(Box::new(Owner::new(epoch, info.quota_grant)));
+            let owner = self.owner.insert(Box::new(Owner::new(epoch, info.quota_grant)));
+            owner.may_buffer_since.take_if(|_| info.is_owner_synced);
             self.record_durable_eof();
         }
     }
 
-    pub fn drop_pages(&self) {
-        if self.has_pages {
-            self.invalidator.drop_pages(self.id);
-        }
+    /// Any [pages](crate::read::pages) that are left become stale. Returns the layout that the mode covered.
+    pub fn end_mode(&mut self) -> Layout {
+        self.drop_pages(true);
+        self.write_backs.uncover();
+        self.leave_mode()
     }
 
-    /// Also drops the [pages](crate::read::pages) that were read under the mode. Returns the layout that it covered.
-    pub fn end_mode(&mut self) -> Layout {
-        if self.mode != LeaseMode::None {
-            self.drop_pages();
-        }
+    fn leave_mode(&mut self) -> Layout {
         if let Some(owner) = self.owner.take() {
             self.ended_epoch = owner.epoch;
         }
@@ -461,6 +463,7 @@ mod tests {
             frozen_below: 0,
             origins: Default::default(),
             has_dropped_writes: false,
+            is_owner_synced: false,
         }
     }
 

@@ -14,7 +14,6 @@ use catena_wire::meta::{
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
-use crate::write::finish_merging;
 use crate::{Error, Result};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
@@ -29,19 +28,35 @@ impl Core {
         loop {
             inode.wait_while(state, State::is_mode_ending)?;
             if !state.allows(want) {
-                // Meta would recall a conflicting mode. Releasing it with the request saves that round trip.
-                let is_in_the_way =
-                    state.mode == LeaseMode::Cached || (want == Want::Own && state.is_shared());
-                let release = is_in_the_way
-                    .then(|| self.give_up_mode(inode, state, AfterCommit::Release))
-                    .transpose()?;
-                self.acquire(inode, state, want, release)?;
+                self.ask_for_lease(inode, state, want)?;
             } else if inode.session.is_valid() {
                 return Ok(());
             } else {
                 Guard::unlocked(state, || inode.session.wait_until_valid())?;
             }
         }
+    }
+
+    /// Asks meta once for a lease that the state does not allow yet.
+    pub fn ask_for_lease(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        want: Want,
+    ) -> Result<()> {
+        let wants_no_sharing = matches!(want, Want::Own | Want::WriteBack | Want::Cache | Want::Map);
+        let has_pages = state.pages.may_exist || self.inodes.invalidator.is_dropping(inode.id);
+        // Meta turns a cached lease into ownership without recalling it, which spares the pages a drop.
+        let keeps_pages = state.mode == LeaseMode::Cached
+            && (has_pages || !state.write_backs.is_empty())
+            && !matches!(want, Want::Name | Want::Status);
+        let want = if keeps_pages && !wants_no_sharing { Want::Own } else { want };
+        // Meta would recall a conflicting mode. Releasing it with the request saves that round trip.
+        let is_in_the_way =
+            (state.mode == LeaseMode::Cached && !keeps_pages) || (wants_no_sharing && state.is_shared());
+        let release =
+            is_in_the_way.then(|| self.give_up_mode(inode, state, AfterCommit::Release)).transpose()?;
+        self.acquire(inode, state, want, release).map(drop)
     }
 
     /// Asks meta once, unless the inode is a view that came in a page. The reply grants nothing if a recall has overtaken it, so the caller must check the state again.
@@ -92,6 +107,16 @@ impl Core {
     /// Stops using the lease mode, and publishes what was written under it. For an owner, `then` says which lease
     /// remains. Write failures are recorded for the handles to report. Returns the release to send to meta.
     pub fn give_up_mode(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        then: AfterCommit,
+    ) -> Result<Release> {
+        self.after_dropping_pages(inode, state, |state| self.give_up_mode_at_once(inode, state, then))
+    }
+
+    /// As [`Self::give_up_mode`], but does not wait for the file's pages to be dropped.
+    pub fn give_up_mode_at_once(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -148,16 +173,12 @@ impl Core {
 
     fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
         let mut state = inode.state.lock();
+        let was_cached = recall.mode && state.mode == LeaseMode::Cached;
         if recall.mode {
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
-            finish_merging(&mut state);
-            let was_owner = state.owner.is_some();
             if self.give_up_mode(inode, &mut state, AfterCommit::Release).is_err() {
                 return;
-            }
-            if was_owner {
-                state.recalled_at = Moment::now();
             }
         }
         state.serial = state.serial.max(recall.serial);
@@ -172,6 +193,12 @@ impl Core {
             Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
         };
         self.inodes.watch(inode, &state);
+        // The stores were made before the call that wants the lease, so they must be applied before it too.
+        let has_stores = was_cached && !state.write_backs.is_empty();
+        if has_stores && self.acquire(inode, &mut state, Want::WriteBack, Some(release)).is_ok() {
+            let _ = self.apply_write_backs(inode, &mut state);
+            return;
+        }
         drop(state);
         inode.session.release(&[release]);
     }

@@ -42,16 +42,15 @@ impl Core {
         }
     }
 
-    /// Acts once on each session lease that has run out by this host's clock.
+    /// Acts once on each session lease that is about to run out by this host's clock.
     fn drop_pages_of_expired_sessions(&self) {
         for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
-            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages());
+            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages(true));
         }
     }
 
     fn maintain_inode(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
         let mut state = inode.state.lock();
-        state.drop_lagging_pages(now);
         state.save();
         if !state.needs_watching() {
             self.inodes.unwatch(inode.id);

@@ -12,14 +12,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Interrupt};
 use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
-use catena_types::Buffer;
+use catena_types::{Buffer, Moment};
 use catena_wire::Credentials;
 use rustix::process::Signal;
 use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::{Device, ReadAheadSetting, slots};
+use crate::fuse::{Device, MappedNodes, ReadAheadSetting, slots};
 use crate::memory::Memory;
 use crate::supervisor::protocol::{Channel, MountOptions, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
@@ -37,6 +37,7 @@ const MIN_QUIESCE_STALL: Duration = Duration::from_millis(250);
 const MAX_QUIESCE_STALL: Duration = Duration::from_millis(600);
 /// Between two attempts, calls are served for this long.
 const QUIESCE_RETRY_PAUSE: Duration = Duration::from_millis(300);
+const DEADLINE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the main thread waits for.
 pub enum Event {
@@ -69,7 +70,7 @@ pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
         check_credentials_are_elsewhere(&config)?;
     }
     let server = Server::start(config, settings, &link)?;
-    link.report(Report::Serving {})?;
+    link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd().try_clone_to_owned()?))?;
     loop {
         match link.events.recv()? {
             Event::Ordered(Order::HandOver {}, _) => match server.hand_over() {
@@ -128,6 +129,7 @@ impl Server {
         let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
+        keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
         let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
         Ok(Self { client, table, workers })
     }
@@ -135,6 +137,7 @@ impl Server {
     /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
     fn hand_over(&self) -> Result<()> {
         let began = Instant::now();
+        with_timeout(FLUSH_TIMEOUT, || self.client.drop_open_pages()).context("cannot drop mapped pages")?;
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
@@ -163,6 +166,7 @@ impl Server {
 
     fn save_and_close(&self) -> Result<()> {
         let _records = self.workers.adapter.hand_over()?;
+        self.workers.adapter.drop_last_pages();
         with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over())
             .context("cannot make the last writes durable")?;
         self.table.close();
@@ -170,6 +174,7 @@ impl Server {
     }
 
     fn stop(&self) -> Result<()> {
+        self.client.end_stores()?;
         self.workers.stop();
         self.client.shutdown().context("unmounted, but some writes that were never synced are lost")
     }
@@ -223,6 +228,18 @@ impl Link {
         let slots = slots::open(&slots).context("cannot map the request slots")?;
         Ok((Device::inherit(device, negotiated), slots, descriptors.next().map(Into::into)))
     }
+}
+
+/// Has the supervisor drop the mapped pages if this process is not running when it should begin to.
+fn keep_setting_deadline(client: Client, mapped: Arc<MappedNodes>) -> std::io::Result<()> {
+    let repeat = move || {
+        loop {
+            let expiry = client.next_expiry_of_pages().unwrap_or_else(Moment::now);
+            mapped.set_deadline(expiry + 5 * DEADLINE_INTERVAL);
+            std::thread::sleep(DEADLINE_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("deadline".into()).spawn(repeat).map(drop)
 }
 
 fn forward_orders(channel: Arc<Channel>, events: SyncSender<Event>) -> std::io::Result<()> {

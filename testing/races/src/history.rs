@@ -94,7 +94,7 @@ pub enum Request {
         asks_where: bool,
     },
     Read(Range<usize>),
-    /// Opens the file once more, and then reads the start of a cell through a mapping that the thread keeps.
+    /// Reads the start of a cell through a mapping that the thread keeps.
     Peek(usize),
     Stat,
     Truncate(usize),

@@ -88,7 +88,7 @@ fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     let [writer, reader] = cluster.clients();
     store(&writer, "file", b"cached");
     let file = File::open(&reader, "file");
-    reader.note_pages(file.inode);
+    reader.page_lease(file.handle).unwrap().acquire().unwrap();
     assert_eq!(file.contents(), b"cached");
     let (sender, dropped) = std::sync::mpsc::channel();
     reader.on_stale_pages(move |inode| _ = sender.send(inode));

@@ -71,11 +71,11 @@ fn snapshots_keep_their_bytes_through_random_changes_and_restores_and_all_space_
             8 if model.len() > 10 => {
                 let offset = random.random_range(0..model.len() - 10);
                 let invert = |bytes: &mut [u8]| bytes.iter_mut().for_each(|byte| *byte = !*byte);
-                let merge = |bytes: &mut [u8]| {
+                let merge = move |bytes: &mut [u8], _| {
                     invert(bytes);
                     Ok(())
                 };
-                clients[host].write_back(files[host].handle, offset as u64, 10, &merge).unwrap();
+                clients[host].write_back(files[host].handle, offset as u64, 10, Box::new(merge)).unwrap();
                 invert(&mut model[offset..offset + 10]);
             }
             _ => change_contents(random, &files[host], &mut model, step + 1),

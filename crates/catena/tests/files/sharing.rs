@@ -280,11 +280,11 @@ fn a_read_that_meets_the_end_does_not_chase_appenders() {
 fn pages_that_are_written_back_never_undo_a_truncation() {
     let cluster = Cluster::up();
     let [mapper, truncater] = cluster.clients().map(|client| File::open(&client, "file"));
-    let fill = |present: &mut [u8]| {
+    let fill = |present: &mut [u8], _| {
         present.fill(7);
         Ok(())
     };
-    let write_back = || mapper.client.write_back(mapper.handle, 0, 4096, &fill).unwrap();
+    let write_back = || mapper.client.write_back(mapper.handle, 0, 4096, Box::new(fill)).unwrap();
     while_watching(vec![Box::new(write_back)], || {
         for size in [4096, 100].repeat(40) {
             let changes = AttributeChanges { size: Some(size), ..Default::default() };

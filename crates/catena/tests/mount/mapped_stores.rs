@@ -62,20 +62,26 @@ fn two_nodes_of_one_file_keep_each_others_stores() {
 fn stores_that_cannot_be_merged_fail_every_sync_and_overwrite_nothing() {
     let (_lab, here, there) = lab();
     let mut names = (0..).map(|number: u32| number.to_string());
-    // The page can also be written back before the other host's write, and then nothing collides.
+    // A page can also be written back before the other host's store, and then nothing collides.
     eventually(|| {
         let name = names.next().unwrap();
-        let [here, there] = [&here, &there].map(|path| path.with_extension(&name));
-        fs::write(&here, "....").unwrap();
-        let file = open(&here);
-        let Some(mut map) = map(&file) else { return true };
-        // The second store changes nothing, so a merge would give "ab", which nobody wrote.
-        map[..2].copy_from_slice(b"a.");
-        open(&there).write_all_at(b"bb", 0).unwrap();
-        let errors = [map.flush(), file.sync_all(), file.sync_all()].map(|sync| sync.err()?.raw_os_error());
-        assert_eq!(fs::read(&there).unwrap(), b"bb..");
-        assert!(errors == [Some(libc::EIO); 3] || errors == [None; 3], "{errors:?}");
-        errors[0].is_some()
+        let paths = [&here, &there].map(|path| path.with_extension(&name));
+        fs::write(&paths[0], "....").unwrap();
+        // Two hosts have one page at the same time only if the file has not changed for a while.
+        open(&paths[0]).set_modified(std::time::UNIX_EPOCH).unwrap();
+        let files = paths.each_ref().map(|path| open(path));
+        let [Some(mut first), Some(mut second)] = files.each_ref().map(map) else { return true };
+        // One store to each page changes nothing, so a merge would give "ab", which nobody wrote.
+        first[..2].copy_from_slice(b"a.");
+        second[..2].copy_from_slice(b".b");
+        let errors = [(&first, &files[0]), (&second, &files[1])].map(|(map, file)| {
+            [map.flush(), file.sync_all(), file.sync_all()].map(|sync| sync.err()?.raw_os_error())
+        });
+        let (fine, failed) = ([None; 3], [Some(libc::EIO); 3]);
+        let found = fs::read(&paths[1]).unwrap();
+        assert_eq!(found, if errors[1] == fine { b".b.." } else { b"a..." }, "{errors:?}");
+        assert!([[fine, fine], [fine, failed], [failed, fine]].contains(&errors), "{errors:?}");
+        errors.contains(&failed)
     });
 }
 

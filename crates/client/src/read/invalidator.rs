@@ -2,18 +2,20 @@
 
 use catena_types::InodeId;
 use catena_wire::ThreadPool;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock};
 
+use crate::{Result, interrupt};
+
 const THREADS: usize = 16;
 
-/// Runs the callback that drops pages. The callback waits for page reads, which may be waiting for this client, so
-/// waiting for the callback could deadlock.
+/// Runs the callback that drops pages. Its drops are kept by number, because they can outlast a cached inode.
 pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
+    finished: Condvar,
     pool: Arc<ThreadPool>,
 }
 
@@ -23,6 +25,8 @@ struct Drops {
     count: usize,
     /// A drop is queued and has not begun, so it covers a new request too.
     is_queued: bool,
+    /// The pages have outlived their lease.
+    is_stale: bool,
 }
 
 impl Default for Invalidator {
@@ -30,6 +34,7 @@ impl Default for Invalidator {
         Self {
             callback: OnceLock::new(),
             unfinished: Mutex::default(),
+            finished: Condvar::new(),
             pool: ThreadPool::new("invalidation", THREADS),
         }
     }
@@ -45,9 +50,29 @@ impl Invalidator {
         self.unfinished.lock().contains_key(&inode)
     }
 
-    pub fn drop_pages(self: &Arc<Self>, inode: InodeId) {
+    pub fn is_stale(&self, inode: InodeId) -> bool {
+        self.unfinished.lock().get(&inode).is_some_and(|drops| drops.is_stale)
+    }
+
+    /// The lease has ended, so any pages that are still being dropped are stale.
+    pub fn mark_stale(&self, inode: InodeId) {
+        self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_stale = true);
+    }
+
+    /// One round of an interruptible wait for the file's drops. The caller tests its condition again.
+    pub fn wait_for_drop(&self, inode: InodeId) -> Result<()> {
+        let mut unfinished = self.unfinished.lock();
+        if unfinished.contains_key(&inode) {
+            interrupt::wait(&self.finished, &mut unfinished)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn drop_pages(self: &Arc<Self>, inode: InodeId, is_stale: bool) {
         let mut unfinished = self.unfinished.lock();
         let drops = unfinished.entry(inode).or_default();
+        drops.is_stale |= is_stale;
         if !std::mem::replace(&mut drops.is_queued, true) {
             drops.count += 1;
             drop(unfinished);
@@ -63,11 +88,12 @@ impl Invalidator {
             drops.get_mut().count -= 1;
             if drops.get().count == 0 {
                 drops.remove();
+                self.finished.notify_all();
             }
         }
     }
 
-    /// Dropping a dirty page waits for its write-back, which must not hold up other files.
+    /// A drop can wait in the kernel, which must not hold up other files.
     pub fn grow_for_stuck_jobs(&self) {
         self.pool.grow_for_stuck_jobs(THREADS);
     }

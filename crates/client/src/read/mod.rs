@@ -94,6 +94,7 @@ impl Core {
     ) -> Result<T> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
+        inode.await_write_backs(&mut state)?;
         let (mut awaited, mut max_awaited) = (Duration::ZERO, FIRST_MAX_AWAITED);
         loop {
             file.check_reads(&state)?;

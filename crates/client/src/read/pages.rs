@@ -1,58 +1,310 @@
-//! Tells the kernel's page cache, or any other cache above this client, when to drop a file's pages.
+//! Keeps the kernel's page cache, or any other cache above this client, current.
 //!
-//! Pages are filled by reads, and a read needs a lease mode. So one rule suffices: **a file's pages are dropped when
-//! the mode under which they were read ends**, for whatever reason. It is applied in two places:
+//! **A file's pages are read only under a lease that keeps other hosts from writing, and that lease goes back only
+//! after the pages have been written back and dropped.** So another host's write returns only when no page shows the
+//! older bytes, and every store starts from a current page.
 //!
-//! - [`State::end_mode`](crate::inode::State::end_mode), through which every mode ends.
-//! - `drop_pages_of_expired_sessions` in [`crate::maintenance`], because a partitioned host is not told
-//!   that its modes have ended.
+//! The lease is `Cached` or `Owned`. Nobody is told of a store, so several hosts can modify their copies of one page
+//! under cached leases, and their [write-backs](crate::write) must then be merged. A file that is likely to be stored to
+//! is therefore read under ownership: see [`State::want_for_pages`].
 //!
-//! A shared mode lets other hosts write while it lasts, so its pages are also dropped every [`MAX_SHARED_LAG`].
+//! A drop waits in the kernel for the reads and write-backs of the file's pages, so none of them may wait for the drop:
 //!
-//! Nothing waits for a drop, so an `open` asks [`Client::has_current_pages`] whether it must drop the pages itself.
+//! - A page read that has not finished when a drop begins starts again under the next lease. The drop goes around it.
+//! - A write-back is answered at once during a drop, and applied later.
+//!
+//! A lease can also be lost: it runs out, meta revokes it, or the drop takes too long. The pages are then *stale*
+//! until a drop in the background has finished.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::LeaseMode;
+use catena_wire::meta::{self, LeaseMode, Timestamp, Want};
 
-use crate::Client;
-use crate::inode::State;
+use crate::client::Core;
+use crate::handle::table::OpenFile;
+use crate::inode::{Guard, Inode, State};
+use crate::{Client, Error, Handle, Result, interrupt};
 
-const MAX_SHARED_LAG: Duration = Duration::from_secs(1);
+/// A file that is open for writing, and has changed within this time, is expected to be stored to.
+const RECENTLY_MODIFIED_SECONDS: u64 = 30;
+/// How long page reads may still begin once their lease is wanted. A handover for each page would cost a hundred times
+/// the page.
+const TURN: Duration = Duration::from_millis(25);
+/// How long a program is given to use a page that has just been read, and to ask for the next.
+const PAUSE: Duration = Duration::from_millis(2);
+/// A host that cannot drop its pages keeps others waiting for no longer than a silent host does.
+const MAX_DROP_TIME: Duration = meta::SESSION_LEASE;
+/// The kernel writes no page back while it waits for a truncate, and the truncate waits for the lease to go back. So a
+/// drop that has met a modified page cannot finish first.
+const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
+/// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
+const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
+
+/// What this client knows of one file's pages.
+#[derive(Default)]
+pub(crate) struct Pages {
+    /// Pages may have been read since the last drop began.
+    pub may_exist: bool,
+    /// Counts the drops that have begun.
+    drops: u64,
+    /// The page reads that have their lease, and when one last ended.
+    readers: u32,
+    last_read: Moment,
+    /// Until then the pages are not dropped under a read in progress.
+    readers_awaited_until: Moment,
+    /// The threads that are giving up the lease mode, and the time from which they admit no more page reads.
+    leavers: u32,
+    closes_at: Option<Moment>,
+    /// The calls in progress that change the file's size.
+    pub truncates: u32,
+}
+
+impl Pages {
+    /// Whether the lease mode is about to be given up.
+    pub fn are_leaving(&self) -> bool {
+        self.leavers > 0
+    }
+}
+
+/// The right to give the cache the pages of one read. Keep it until they have been given.
+pub struct PageLease {
+    core: Arc<Core>,
+    file: Arc<OpenFile>,
+    /// While it is held: [`Pages::drops`] and the time, when it was acquired.
+    held: Option<(u64, Moment)>,
+    max_awaited: Duration,
+}
 
 impl Client {
-    /// Has `drop_pages` called when the [pages](Self::note_pages) of a file may become stale, on a
-    /// thread that holds no locks and that nothing waits for. Only the first callback is kept.
+    /// Has `drop_pages` called when the [pages](PageLease) of a file must go, on a thread that holds no locks. It must
+    /// return once they have gone, and must not wait for a page read that has yet to call [`PageLease::holds`]. Only the
+    /// first callback is kept.
     pub fn on_stale_pages(&self, drop_pages: impl Fn(InodeId) + Send + Sync + 'static) {
         self.core.inodes.invalidator.set_callback(drop_pages);
     }
 
-    /// Call before each read whose bytes are kept as pages.
-    pub fn note_pages(&self, inode: InodeId) {
-        self.core.inodes.get(inode).inspect(|inode| inode.state.lock().has_pages = true);
+    /// For a read whose bytes are kept as pages. The lease has yet to be acquired.
+    pub fn page_lease(&self, handle: Handle) -> Result<PageLease> {
+        let file = self.core.handles.get(handle)?;
+        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED })
     }
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
-    pub fn drop_pages(&self, inode: InodeId) {
-        self.core.inodes.invalidator.drop_pages(inode);
+    pub fn drop_stale_pages(&self, inode: InodeId) {
+        self.core.inodes.invalidator.drop_pages(inode, true);
     }
 
-    /// Whether every page of the file is sure to be current: they were all read under a cached mode that still holds.
+    /// Whether every page of the file is sure to be current.
     pub fn has_current_pages(&self, inode: InodeId) -> bool {
-        self.core.inodes.get(inode).is_some_and(|inode| {
-            let state = inode.state.lock();
-            let is_dropping = || self.core.inodes.invalidator.is_dropping(inode.id);
-            state.mode == LeaseMode::Cached && inode.session.is_valid() && !is_dropping()
-        })
+        let is_valid = self.core.inodes.get(inode).is_some_and(|inode| inode.session.is_valid());
+        is_valid && !self.core.inodes.invalidator.is_stale(inode)
+    }
+
+    /// The next time at which this client will have pages dropped, unless it hears from meta first.
+    pub fn next_expiry_of_pages(&self) -> Option<Moment> {
+        let (sessions, now) = (self.core.sessions.all(), Moment::now());
+        sessions.iter().map(|session| session.pages_valid_until()).filter(|&until| until > now).min()
+    }
+
+    /// Has the pages of all open files written back and dropped.
+    pub fn drop_open_pages(&self) -> Result<()> {
+        self.core.drop_pages_of(|_| true)
+    }
+
+    /// Has the stores to all mappings written back, and lets no more pages be read. Call it before [`Self::shutdown`],
+    /// while write-backs are still served.
+    pub fn end_stores(&self) -> Result<()> {
+        self.core.refuses_pages.store(true, SeqCst);
+        self.core.drop_pages_of(|state| state.writable_opens > 0)
+    }
+
+    /// Waits until the pages that have outlived their lease, if any, have been dropped.
+    pub fn await_current_pages(&self, inode: InodeId) -> Result<()> {
+        let invalidator = &self.core.inodes.invalidator;
+        while invalidator.is_stale(inode) {
+            invalidator.wait_for_drop(inode)?;
+        }
+        Ok(())
+    }
+}
+
+impl PageLease {
+    /// Call before each attempt at the read. Returns the file's size, which stays as it is unless this host changes it.
+    pub fn acquire(&mut self) -> Result<u64> {
+        let (core, inode) = (&self.core, &self.file.inode);
+        let state = &mut inode.state.lock();
+        let mut awaited = Duration::ZERO;
+        if let Some((_, since)) = self.held.take() {
+            state.pages.readers -= 1;
+            awaited = self.max_awaited.min(2 * (Moment::now() - since));
+            self.max_awaited = self.max_awaited.saturating_mul(2);
+        }
+        self.file.check_reads(state)?;
+        core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        let (pages, now) = (&mut state.pages, Moment::now());
+        pages.may_exist = true;
+        pages.readers += 1;
+        pages.readers_awaited_until = pages.readers_awaited_until.max(now + awaited);
+        self.held = Some((pages.drops, now));
+        Ok(state.attributes.size)
+    }
+
+    /// Whether the bytes that were read since [`Self::acquire`] may become pages. If so, every drop that is needed for
+    /// them has yet to begin. Otherwise the read must start again.
+    pub fn holds(&self) -> bool {
+        let state = self.file.inode.state.lock();
+        self.held.is_some_and(|(drops, _)| drops == state.pages.drops)
+            && self.file.inode.session.allows_pages()
+    }
+}
+
+impl Drop for PageLease {
+    fn drop(&mut self) {
+        if self.held.is_some() {
+            let pages = &mut self.file.inode.state.lock().pages;
+            pages.readers -= 1;
+            pages.last_read = Moment::now();
+        }
     }
 }
 
 impl State {
-    pub fn drop_lagging_pages(&mut self, now: Moment) {
-        if self.is_shared() && now >= self.shared.pages_dropped + MAX_SHARED_LAG {
-            self.shared.pages_dropped = now;
-            self.drop_pages();
+    /// Ownership gives one host at a time the pages, so stores never need a merge. But programs also open files for
+    /// writing that they only read, as `numpy.memmap` does, and thousands of hosts must be able to do that at once.
+    fn want_for_pages(&self) -> Want {
+        let age = Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds);
+        if self.is_immutable {
+            Want::Read
+        } else if self.writable_opens > 0 && age < RECENTLY_MODIFIED_SECONDS {
+            Want::Map
+        } else {
+            Want::Cache
         }
     }
+
+    /// Begins a drop in the background, if there may be pages. `is_stale` says that their lease has ended or may have.
+    pub fn drop_pages(&mut self, is_stale: bool) {
+        if std::mem::take(&mut self.pages.may_exist) {
+            self.pages.drops += 1;
+            self.invalidator.drop_pages(self.id, is_stale);
+        } else if is_stale && !self.is_directory() {
+            self.invalidator.mark_stale(self.id);
+        }
+    }
+
+    /// Whether no other host can have written the file since its pages were read.
+    pub fn covers_pages(&self) -> bool {
+        matches!(self.mode, LeaseMode::Cached | LeaseMode::Owned(_)) && !self.invalidator.is_stale(self.id)
+    }
+}
+
+impl Core {
+    fn drop_pages_of(&self, is_wanted: impl Fn(&State) -> bool) -> Result<()> {
+        let mut inodes = Vec::from_iter(self.handles.all().iter().map(|file| file.inode.clone()));
+        inodes.retain(|inode| is_wanted(&inode.state.lock()));
+        inodes.iter().for_each(|inode| inode.state.lock().drop_pages(false));
+        for inode in inodes {
+            // A later drop means that pages were read again, and so that this one has finished.
+            let drops = inode.state.lock().pages.drops;
+            while self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().pages.drops == drops {
+                self.inodes.invalidator.wait_for_drop(inode.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once pages may be read.
+    fn lease_for_pages(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        let invalidator = &self.inodes.invalidator;
+        let is_closed = |state: &State| state.pages.closes_at.is_some_and(|at| Moment::now() >= at);
+        loop {
+            inode.wait_while(state, is_closed)?;
+            inode.await_write_backs(state)?;
+            let want = state.want_for_pages();
+            if self.refuses_pages.load(SeqCst) {
+                return Err(Error::stopped());
+            } else if invalidator.is_dropping(inode.id) {
+                Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
+            } else if state.is_mode_ending() {
+                inode.wait_while(state, State::is_mode_ending)?;
+            } else if !state.allows(want) {
+                self.ask_for_lease(inode, state, want)?;
+                self.leave_unwanted_sharing(inode, state)?;
+            } else if !inode.session.allows_pages() {
+                inode.wait_while(state, |_| !inode.session.allows_pages())?;
+            } else if !is_closed(state) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// A meta server of protocol version 7 is asked for [`Want::Read`], and may grant a shared lease. Only
+    /// ownership then ends the others' writes. A client that may not write has to wait until they stop.
+    fn leave_unwanted_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        if !state.is_shared() {
+            return Ok(());
+        } else if self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
+            return self.ask_for_lease(inode, state, Want::Own);
+        }
+        self.leave_sharing(inode, state)?;
+        interrupt::wait(&inode.changed, state)
+    }
+
+    /// Has the pages written back and dropped, and then runs `give_up_mode`. Calls other than page reads go on under
+    /// the lease until then.
+    pub fn after_dropping_pages<T>(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        give_up_mode: impl FnOnce(&mut Guard<'_>) -> Result<T>,
+    ) -> Result<T> {
+        state.pages.leavers += 1;
+        let outcome = end_page_reads(state)
+            .and_then(|()| self.drop_pages_in_time(inode, state))
+            .and_then(|()| self.apply_write_backs(inode, state))
+            .and_then(|()| give_up_mode(state));
+        state.pages.leavers -= 1;
+        if state.pages.leavers == 0 {
+            state.pages.closes_at = None;
+            inode.changed.notify_all();
+        }
+        outcome
+    }
+
+    fn drop_pages_in_time(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        let (invalidator, began) = (&self.inodes.invalidator, Moment::now());
+        state.drop_pages(false);
+        inode.changed.notify_all();
+        while invalidator.is_dropping(inode.id) {
+            let may_be_held_up = state.pages.truncates > 0 && state.writable_opens > 0;
+            if Moment::now() - began > if may_be_held_up { MAX_DROP_TIME_IN_TRUNCATE } else { MAX_DROP_TIME }
+            {
+                tracing::debug!(inode = %inode.id, "a lease goes back before the kernel has dropped its pages");
+                break;
+            }
+            Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
+        }
+        Ok(())
+    }
+}
+
+/// Lets a stream of page reads go on for a turn, so that a program that uses a mapping makes progress however often
+/// other hosts write.
+fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
+    let began = Moment::now();
+    state.pages.closes_at.get_or_insert(began + TURN);
+    let is_in_use = |pages: &Pages| {
+        let now = Moment::now();
+        let is_awaited = now < pages.readers_awaited_until.max(began + 2 * TURN);
+        pages.may_exist && (now < pages.last_read + PAUSE || pages.readers > 0 && is_awaited)
+    };
+    while is_in_use(&state.pages) {
+        interrupt::check()?;
+        Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
+    }
+    state.pages.closes_at = Some(Moment::ZERO);
+    Ok(())
 }

@@ -48,7 +48,10 @@ impl State {
         // An owner's last commit is in flight, and its writes are no longer in the state.
         let awaits_commit = self.committing_epoch.is_some() && self.records.is_marked();
         self.save_file(
-            awaits_commit || !self.pending_appends.is_empty() || self.has_buffered_writes_at_risk(),
+            awaits_commit
+                || self.write_backs.has_unapplied_answers()
+                || !self.pending_appends.is_empty()
+                || self.has_buffered_writes_at_risk(),
         )
     }
 

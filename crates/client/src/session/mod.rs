@@ -34,6 +34,7 @@ use crate::{Error, Result, interrupt};
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const PAGE_DROP_MARGIN: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
@@ -113,10 +114,21 @@ impl Session {
         Moment::now().0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
     }
 
-    /// Whether the lease has run out since this last returned true.
+    /// Until when the kernel may keep pages. Dropping them takes time, so that must begin before the lease ends.
+    pub fn pages_valid_until(&self) -> Moment {
+        Moment(
+            Duration::from_nanos(self.valid_until.load(Ordering::Acquire)).saturating_sub(PAGE_DROP_MARGIN),
+        )
+    }
+
+    pub fn allows_pages(&self) -> bool {
+        Moment::now() < self.pages_valid_until()
+    }
+
+    /// Whether [`Self::pages_valid_until`] has passed since this last returned true.
     pub fn take_expiry(&self) -> bool {
         let until = self.valid_until.load(Ordering::Acquire);
-        Moment::now().0 >= Duration::from_nanos(until)
+        Moment::now().0 + PAGE_DROP_MARGIN >= Duration::from_nanos(until)
             && self.expired_at.swap(until, Ordering::Relaxed) != until
     }
 
@@ -383,6 +395,9 @@ async fn attempt(
         _ = links.changed() => return Ok(None),
         error = interruption(), if interruptible => return Err(error),
     };
+    if let (Err(Unsupported { .. }), Some(older)) = (&outcome, for_version_7(request)) {
+        return Box::pin(attempt(joined, &older, links, interruptible)).await;
+    }
     match outcome {
         // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
         Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
@@ -398,6 +413,19 @@ async fn attempt(
         interrupt::check()?;
     }
     Ok(None)
+}
+
+/// The nearest request that a meta server of protocol version 7 knows, if it does not know this one.
+fn for_version_7(request: &Request) -> Option<Request> {
+    let Request::Call(call @ Call { operation: Operation::Acquire { inode, want }, .. }) = request else {
+        return None;
+    };
+    let want = match want {
+        meta::Want::Cache => meta::Want::Read,
+        meta::Want::WriteBack | meta::Want::Map => meta::Want::Own,
+        _ => return None,
+    };
+    Some(Request::Call(Call { operation: Operation::Acquire { inode: *inode, want }, ..call.clone() }))
 }
 
 /// Larger appends pause for longer, so that resending them to a busy leader does not saturate the network.

@@ -51,6 +51,7 @@ impl Core {
     fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
+        inode.await_write_backs(&mut state)?;
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;

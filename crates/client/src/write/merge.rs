@@ -1,91 +1,202 @@
-//! Read-modify-write for the pages of a mapping, which must not replace bytes that others have written.
+//! Write-backs: read-modify-write for the [pages](crate::read::pages) of a mapping, which must not replace bytes that
+//! others have written.
 //!
 //! The caller's pages are merged with the file's present bytes, and the result is buffered. No other write can come in
 //! between: this host owns the file, and holds back its own writes and any handover of the file as a commit does.
+//!
+//! A file's write-backs are queued, and are applied in order by a task, or by a thread that gives the file up. The
+//! caller is answered before its write-back has been applied in two cases:
+//!
+//! - The file's pages are being dropped. The drop waits for the answer, and ownership may wait for the drop.
+//! - This host owns the file, and has memory to spare. It applies the queue before it gives the file up.
+//!
+//! Such a write-back counts as an unsynced write, and this host's later calls on the file wait for it. Pages are read
+//! again only after that, so the queue holds little more than the pages that the kernel allows to be modified at once.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::{Buffer, Moment};
-use catena_wire::meta::Want;
+use catena_wire::meta::{LeaseMode, Want};
 use rustix::io::Errno;
 
-use super::{MAX_STEP_BYTES, Owner, owner, quota, range_of};
+use super::{MAX_STEP_BYTES, owner, quota, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
-use crate::inode::{Guard, State};
-use crate::piece::pieces;
-use crate::{Client, Error, Handle, Result};
+use crate::inode::{Guard, Inode, State};
+use crate::piece::{CHUNK, pieces};
+use crate::{Client, Error, Handle, Result, interrupt};
 
-/// How long a write-back waits before it takes the file back after a recall. Without this, a stream of write-backs
-/// would take the file back before the other host could finish one read.
-const PAUSE_AFTER_RECALL: Duration = Duration::from_millis(10);
+/// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
+/// all can be answered and no more can come.
+const MAX_ANSWER_TIME: Duration = Duration::from_secs(2);
 
-/// How long a recall lets a stream of write-backs go on. The kernel sends dropped pages one at a time, and a handover
-/// for each would cost a hundred times the page.
-const MERGE_TIME_SLICE: Duration = Duration::from_millis(25);
-/// A stream has ended once it has paused for this long.
-const PAUSE: Duration = Duration::from_millis(1);
+/// Changes the file's present bytes into those to be written, or says why that cannot be done. It is told whether
+/// another host may have written the file since the pages were read. It may run more than once.
+pub type Merge = Box<dyn Fn(&mut [u8], bool) -> Result<(), &'static str> + Send + Sync>;
 
-/// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than
-/// once.
-type Merge<'caller> = &'caller dyn Fn(&mut [u8]) -> Result<(), &'static str>;
+/// One file's write-backs that have yet to be applied. They are numbered from one.
+#[derive(Default)]
+pub(crate) struct WriteBacks {
+    queue: VecDeque<Arc<WriteBack>>,
+    applied: u64,
+    /// The latest that was answered before it had been applied.
+    answered: u64,
+    /// The latest whose pages may have outlived their lease.
+    uncovered: u64,
+    /// A thread is applying the first of the queue.
+    is_applying: bool,
+}
+
+struct WriteBack {
+    file: Arc<OpenFile>,
+    range: Range<u64>,
+    merge: Merge,
+    _credit: Option<Credit>,
+}
+
+impl WriteBacks {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Whether the kernel takes some pages for written that are only in the queue.
+    pub fn has_unapplied_answers(&self) -> bool {
+        self.applied < self.answered
+    }
+
+    /// From now on another host can write before the queued write-backs are applied.
+    pub fn uncover(&mut self) {
+        self.uncovered = self.latest();
+    }
+
+    fn latest(&self) -> u64 {
+        self.applied + self.queue.len() as u64
+    }
+
+    /// The first write-back, and those that continue it. The kernel sends the pages that it drops one at a time.
+    fn next_run(&self) -> Vec<Arc<WriteBack>> {
+        let first = &self.queue[0];
+        let continues = |(last, next): &(&Arc<WriteBack>, &Arc<WriteBack>)| {
+            last.range.end == next.range.start
+                && next.range.end - first.range.start <= CHUNK
+                && Arc::ptr_eq(&last.file, &next.file)
+        };
+        let count = 1 + self.queue.iter().zip(self.queue.iter().skip(1)).take_while(continues).count();
+        self.queue.iter().take(count).cloned().collect()
+    }
+}
+
+impl State {
+    fn may_apply_write_backs(&self) -> bool {
+        self.owner.is_some() && !self.is_mode_ending()
+    }
+}
+
+impl Inode {
+    /// Waits until the write-backs that have been answered so far are applied, or recorded as dropped.
+    pub fn await_write_backs(&self, state: &mut Guard<'_>) -> Result<()> {
+        let answered = state.write_backs.answered;
+        self.wait_while(state, |state| state.write_backs.applied < answered)
+    }
+}
 
 impl Client {
     /// Writes back at most 16 MiB of a mapping. `merge` is given the part of the range that lies inside the file, so a
-    /// write-back never undoes another host's truncation. If `merge` refuses, the call fails with `EIO`.
+    /// write-back never undoes another host's truncation. If `merge` refuses, the write-back fails with `EIO`.
     ///
     /// The stores have returned long ago and no program sees this call's result, so a failure counts as dropped writes.
     pub fn write_back(&self, handle: Handle, offset: u64, length: usize, merge: Merge) -> Result<()> {
         if length > MAX_STEP_BYTES {
             return Err(Errno::INVAL.into());
         }
-        let file = self.core.handles.writable(handle)?;
-        let state = &mut file.inode.state.lock();
-        let outcome = self.core.merge(&file, state, offset, length as u64, merge);
-        outcome.map_err(Error::for_open_file).inspect_err(|error| {
-            owner::record_dropped_writes(&file.inode, state, error.clone());
-            state.drop_pages();
-        })
-    }
-}
-
-/// Call before giving up ownership for a recall. It lets a stream of write-backs go on for [`MERGE_TIME_SLICE`] at
-/// most.
-pub(crate) fn finish_merging(state: &mut Guard<'_>) {
-    let deadline = Moment::now() + MERGE_TIME_SLICE;
-    let is_streaming = |owner: &Owner| Moment::now() < deadline.min(owner.merged + PAUSE);
-    while state.owner.as_deref().is_some_and(is_streaming) {
-        Guard::unlocked(state, || std::thread::sleep(PAUSE));
+        let (core, file, range) =
+            (&self.core, self.core.handles.writable(handle)?, range_of(offset, length as u64)?);
+        let (inode, _credit) = (&file.inode, core.writes.write_back_budget.try_take(length));
+        let (has_memory, state) = (_credit.is_some(), &mut inode.state.lock());
+        if state.write_backs.is_empty() {
+            let (core, inode) = (core.clone(), inode.clone());
+            self.core.tasks.run(move || core.empty_write_backs(&inode));
+        }
+        state.write_backs.queue.push_back(Arc::new(WriteBack { file: file.clone(), range, merge, _credit }));
+        core.inodes.watch(inode, state);
+        if !state.covers_pages() || !inode.session.is_valid() {
+            state.write_backs.uncover();
+        }
+        let number = state.write_backs.latest();
+        let must_wait = |state: &State| {
+            let may_answer = has_memory
+                && state.may_apply_write_backs()
+                && state.may_buffer()
+                && !state.pages.are_leaving()
+                && inode.session.is_valid();
+            state.write_backs.applied < number
+                && !may_answer
+                && !core.inodes.invalidator.is_dropping(inode.id)
+        };
+        let stalls_at = Moment::now() + MAX_ANSWER_TIME;
+        let waited = inode.wait_while(state, |state| must_wait(state) && Moment::now() < stalls_at);
+        if must_wait(state) {
+            state.drop_pages(false);
+        }
+        if state.write_backs.applied < number {
+            state.write_backs.answered = state.write_backs.answered.max(number);
+            state.mark_unsynced()?;
+        }
+        waited.and_then(|()| file.check_writes(state))
     }
 }
 
 impl Core {
-    /// The lease may change during any wait, so the loop checks it again after each.
-    fn merge(
-        self: &Arc<Self>,
-        file: &OpenFile,
-        state: &mut Guard<'_>,
-        offset: u64,
-        length: u64,
-        merge: Merge,
-    ) -> Result<()> {
-        let (inode, whole) = (&file.inode, range_of(offset, length)?);
+    /// Runs until the file's queue is empty.
+    fn empty_write_backs(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let state = &mut inode.state.lock();
+        while !state.write_backs.is_empty() {
+            let want = if state.mode == LeaseMode::Cached { Want::WriteBack } else { Want::Own };
+            let outcome = self.lease(inode, state, want).and_then(|()| self.apply_write_backs(inode, state));
+            if let Err(error) = outcome {
+                inode.changed.wait_while(state, |state| state.write_backs.is_applying);
+                let count = state.write_backs.queue.len();
+                finish(inode, state, count, if count == 0 { Ok(()) } else { Err(error) });
+            }
+        }
+    }
+
+    /// Applies the write-backs that are queued now, for as long as this host owns the file. It asks for no lease, so the
+    /// answer to a recall can wait for it.
+    pub fn apply_write_backs(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        let latest = state.write_backs.latest();
+        while state.write_backs.applied < latest && state.may_apply_write_backs() {
+            if state.write_backs.is_applying {
+                interrupt::wait(&inode.changed, state)?;
+                continue;
+            }
+            let run = state.write_backs.next_run();
+            state.write_backs.is_applying = true;
+            let outcome = interrupt::shielded(|| self.merge(state, &run));
+            state.write_backs.is_applying = false;
+            let count = if outcome == Ok(false) { 0 } else { run.len() };
+            finish(inode, state, count, outcome.map(drop));
+        }
+        Ok(())
+    }
+
+    /// Returns false if the ownership ended first. That can happen during any wait, so the loop checks after each.
+    fn merge(self: &Arc<Self>, state: &mut Guard<'_>, run: &[Arc<WriteBack>]) -> Result<bool> {
+        let (file, offset, end) = (&run[0].file, run[0].range.start, run[run.len() - 1].range.end);
+        let inode = &file.inode;
         let is_busy = |state: &State| state.owner.as_ref().is_some_and(|owner| owner.is_committing);
         let mut reserved: Option<Credit> = None;
-        file.check_writes(state)?;
-        loop {
-            inode.wait_while(state, State::is_mode_ending)?;
-            if state.owner.is_none() && Moment::now() < state.recalled_at + PAUSE_AFTER_RECALL {
-                Guard::unlocked(state, || std::thread::sleep(PAUSE_AFTER_RECALL));
-            }
-            self.lease(inode, state, Want::Own)?;
+        while state.may_apply_write_backs() {
             file.check_writes(state)?;
-            let range = offset..whole.end.min(state.attributes.size);
-            if range.is_empty() {
-                return Ok(());
+            let range = offset..end.min(state.attributes.size);
+            if !inode.session.is_valid() {
+                Guard::unlocked(state, || inode.session.wait_until_valid())?;
+            } else if range.is_empty() {
+                return Ok(true);
             } else if is_busy(state) {
                 inode.wait_while(state, is_busy)?;
             } else if !state.pending_appends.is_empty() {
@@ -95,29 +206,38 @@ impl Core {
             } else if let Some(allocated_bytes) = state.missing_quota(&range) {
                 quota::ask(inode, state, allocated_bytes)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
-                && let Some(merged) = self.read_and_merge(file, state, &range, merge)?
+                && let Some(merged) = self.read_and_merge(inode, state, &range, run)?
             {
                 state.mark_unsynced()?;
                 for piece in pieces(range) {
                     self.buffer(inode, state, piece, &merged[piece.in_buffer(offset)], &mut credit);
                 }
-                return Ok(());
+                return Ok(true);
             }
         }
+        Ok(false)
     }
 
     /// `None` if the ownership was lost meanwhile. Otherwise the result must be buffered before the state is unlocked.
     fn read_and_merge(
         self: &Arc<Self>,
-        file: &OpenFile,
+        inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         range: &Range<u64>,
-        merge: Merge,
+        run: &[Arc<WriteBack>],
     ) -> Result<Option<Buffer>> {
-        let (inode, lease_generation) = (&file.inode, state.lease_generation);
+        let (lease_generation, WriteBacks { applied, uncovered, .. }) =
+            (state.lease_generation, &state.write_backs);
+        let uncovered_count = uncovered.saturating_sub(*applied);
+        let merge = |bytes: &mut [u8]| {
+            (0..).zip(run).try_for_each(|(position, write_back)| {
+                let [start, end] = [write_back.range.start, write_back.range.end]
+                    .map(|offset| (offset.min(range.end) - range.start) as usize);
+                (write_back.merge)(&mut bytes[start..end], position < uncovered_count)
+            })
+        };
         let owner = state.owner.as_mut().expect("the caller owns the file");
         (owner.is_committing, owner.is_draining) = (true, true);
-        owner.merged = Moment::now();
         let epoch = owner.epoch;
         let mut bytes = Buffer::new((range.end - range.start) as usize);
         let outcome = self
@@ -125,10 +245,21 @@ impl Core {
             .and_then(|()| Guard::unlocked(state, || merge(&mut bytes)).map_err(Error::io));
         if let Some(owner) = state.owner_at(epoch) {
             (owner.is_committing, owner.is_draining) = (false, false);
-            owner.merged = Moment::now();
         }
         inode.changed.notify_all();
         let is_current = state.lease_generation == lease_generation && inode.session.is_valid();
         is_current.then(|| outcome.map(|()| bytes)).transpose()
     }
+}
+
+/// Removes the first `count` write-backs from the queue.
+fn finish(inode: &Inode, state: &mut State, count: usize, outcome: Result<()>) {
+    if let Err(error) = outcome {
+        owner::record_dropped_writes(inode, state, error.for_open_file());
+        state.drop_pages(true);
+    }
+    state.write_backs.queue.drain(..count);
+    state.write_backs.applied += count as u64;
+    state.save();
+    inode.changed.notify_all();
 }

@@ -37,7 +37,8 @@ use std::sync::Arc;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
 pub use hedging::{Exemption, Hedging};
-pub(crate) use merge::finish_merging;
+pub use merge::Merge;
+pub(crate) use merge::WriteBacks;
 pub(crate) use owner::record_dropped_writes;
 pub(crate) use owner_state::Owner;
 pub(crate) use pending_appends::PendingAppends;
@@ -241,6 +242,7 @@ impl Core {
         write_options: WriteOptions,
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
+        file.inode.await_write_backs(state)?;
         let progress = Progress::default();
         let mut write = Write {
             file,

@@ -37,8 +37,6 @@ pub(crate) struct Owner {
     /// New writes wait, so that the sends in progress can finish.
     pub(super) is_draining: bool,
     pub has_failed: bool,
-    /// When a mapping's pages were last [merged](super::merge).
-    pub(super) merged: Moment,
     /// Rises before and after each patch that punches a hole. Such a patch bypasses the outbox, and so does not wait
     /// for readers.
     pub(super) punches: u64,
@@ -65,7 +63,6 @@ impl Owner {
             is_committing: false,
             is_draining: false,
             has_failed: false,
-            merged: Moment::ZERO,
             punches: 0,
             durable_eofs: Vec::new(),
         }

@@ -21,6 +21,8 @@ pub(super) const MAX_STEP_BYTES: usize = 16 << 20;
 pub(super) const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 /// A write first takes enough for every chunk that it touches, and returns what it does not use.
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
+/// For the write-backs of mappings that are answered before they have been applied, although no drop waits for them.
+const WRITE_BACK_BUDGET_BYTES: usize = 64 << 20;
 pub(super) const SENDERS: usize = 32;
 /// Separate from the write budget, which a checkpoint keeps full.
 const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
@@ -36,6 +38,7 @@ pub(crate) struct WriteResources {
     pub(super) write_budget: Arc<Budget>,
     /// For small writes that find the write budget taken by a checkpoint.
     pub(super) small_write_budget: Arc<Budget>,
+    pub(super) write_back_budget: Arc<Budget>,
     /// The buffered bytes that are on their way to the chains.
     pub(super) sending_bytes: AtomicUsize,
     pub(super) senders: Arc<ThreadPool>,
@@ -68,6 +71,7 @@ impl WriteResources {
         Self {
             write_budget: Budget::new(write_behind_bytes.max(MIN_BUDGET_BYTES)),
             small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
+            write_back_budget: Budget::new(WRITE_BACK_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
             senders: ThreadPool::new("sender", SENDERS),
             small_senders: ThreadPool::new("sender", SENDERS),

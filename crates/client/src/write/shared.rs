@@ -111,7 +111,7 @@ impl Core {
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.
-    pub(super) fn leave_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+    pub(crate) fn leave_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         if state.is_shared() && !state.is_giving_up_mode {
             let release = self.give_up_mode(inode, state, AfterCommit::Release)?;
             Guard::unlocked(state, || inode.session.release(&[release]));

@@ -47,7 +47,7 @@ impl Volume {
         if !self.tree.inodes.contains_key(&inode) {
             return Ok(self.describe_view(client, inode, want)?);
         }
-        if matches!(want, Want::Status | Want::Read) {
+        if matches!(want, Want::Status | Want::Read | Want::Cache) {
             self.await_end(inode, context.arrived)?;
             self.decide_proposal(inode)?;
         }
@@ -57,9 +57,7 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
-            Want::Read | Want::Write | Want::WriteSlice | Want::Own => {
-                Some(self.wanted_mode(client, inode, want)?)
-            }
+            _ => Some(self.wanted_mode(client, inode, want)?),
         };
         let mut info = self.grant(client, inode, mode);
         if let Some(record) = self.durable_directory(inode).filter(|_| context.reads_only) {
@@ -235,8 +233,9 @@ impl Volume {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
             LeaseMode::None => false,
-            LeaseMode::Cached | LeaseMode::SharedRead => want == Want::Read,
-            LeaseMode::SharedWrite(_) => want != Want::Own,
+            LeaseMode::Cached => matches!(want, Want::Read | Want::Cache),
+            LeaseMode::SharedRead => want == Want::Read,
+            LeaseMode::SharedWrite(_) => matches!(want, Want::Read | Want::Write | Want::WriteSlice),
             LeaseMode::Owned(_) => true,
         };
         if hold.mode_recalled {
@@ -244,10 +243,14 @@ impl Volume {
         }
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
-        } else if self.waiters.is_blocked(inode) || self.barrier_withholds(inode, want) {
+        } else if (self.waiters.is_blocked(inode) && want != Want::WriteBack)
+            || self.barrier_withholds(inode, want)
+        {
             return Err(AttemptError::Wait(inode));
         } else if want == Want::Read {
             self.reading_mode(client, inode)?
+        } else if want == Want::Cache {
+            self.caching_mode(client, inode)?
         } else {
             self.writing_mode(client, inode, want)?
         };
@@ -274,6 +277,19 @@ impl Volume {
         Ok(if shared { LeaseMode::SharedRead } else { LeaseMode::Cached })
     }
 
+    /// Ends all writing, and leaves other cached leases alone.
+    fn caching_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<LeaseMode> {
+        self.record_conflict(inode, client, &[Right::Owned]);
+        let drained = self.drain_backlog(inode);
+        self.recall(inode, &[Right::SharedWrite, Right::Owned], None).and(drained)?;
+        self.repair(inode, Taint::Suspect)?;
+        if self.jobs.is_busy(inode) {
+            return Err(self.waiters.block(inode));
+        }
+        self.stop_sequencing(inode);
+        Ok(LeaseMode::Cached)
+    }
+
     fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         self.record_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         if want == Want::WriteSlice
@@ -290,14 +306,18 @@ impl Volume {
         let is_for_sharing = has_other_writers
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
-        if want != Want::Own && is_for_sharing {
+        if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(LeaseMode::SharedWrite(epoch));
         }
         self.quiesce(inode, Some(client))?;
         self.repair(inode, Taint::DirtyTail)?;
-        Ok(LeaseMode::Owned(self.own(inode, client)))
+        let epoch = self.own(inode, client);
+        if want == Want::Map {
+            self.record_owner_synced(inode, client);
+        }
+        Ok(LeaseMode::Owned(epoch))
     }
 
     /// Counts a conflict once, though the call that meets it is attempted many times.
@@ -332,6 +352,7 @@ impl Volume {
                 .map_or(0, |_| self.tree.frozen_below(inode)),
             origins: self.tree.origins(inode),
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
+            is_owner_synced: self.sync_state(inode).is_owner_synced,
         }
     }
 

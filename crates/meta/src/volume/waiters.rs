@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Operation, Serial};
+use catena_wire::meta::{Operation, Serial, Want};
 
 use super::AttemptError;
 use super::grants::CallContext;
@@ -74,7 +74,11 @@ impl Waiters {
 
     pub fn park(&mut self, inode: InodeId, waiter: Waiter) {
         self.bulk_bytes += waiter.bulk_bytes();
-        self.parked.entry(inode).or_default().push(waiter);
+        let parked = self.parked.entry(inode).or_default();
+        let goes_first =
+            |it: &Waiter| matches!(it.operation, Operation::Acquire { want: Want::WriteBack, .. });
+        let position = if goes_first(&waiter) { parked.partition_point(goes_first) } else { parked.len() };
+        parked.insert(position, waiter);
     }
 
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].

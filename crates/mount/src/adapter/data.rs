@@ -46,6 +46,7 @@ impl Adapter {
         self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
         self.windows.prepare_open(Some(node));
+        self.note_mapped(node);
         Ok(open)
     }
 
@@ -70,7 +71,17 @@ impl Adapter {
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
+        self.mapped.remove_unless(&self.nodes.all(inode), || self.client.is_open(inode));
         outcome
+    }
+
+    /// Call for the node of an open file, if it may just have got pages or been opened.
+    pub(super) fn note_mapped(&self, node: u64) {
+        if let Some(size) = self.files.size_if_paged(node)
+            && !self.client.is_immutable(self.nodes.inode(node))
+        {
+            self.mapped.add(node, size);
+        }
     }
 
     pub(super) fn read(
@@ -85,21 +96,33 @@ impl Adapter {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
             memory.read(length, call, fill)
         };
+        let (inode, bytes) =
+            (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
         if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
+            self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
             return read(if request.flags & libc::O_DIRECT == 0 {
                 ReadKind::Buffered
             } else {
                 ReadKind::Direct
             });
         }
-        let (inode, bytes) =
-            (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
         if self.is_one_page_view(inode)? {
             return read(ReadKind::PageCache);
         }
-        self.client.note_pages(inode);
         self.windows.note_page_read(node, bytes.clone());
-        let filled = self.files.read_pages(node, bytes, || read(ReadKind::PageCache))?;
+        let mut lease = self.client.page_lease(handle).errno()?;
+        let filled = loop {
+            let filled = self.files.read_pages(inode, node, bytes.clone(), || {
+                let size = lease.acquire().errno()?;
+                self.files.prepare_for_pages(node, size, || self.client.getattr(inode).errno())?;
+                self.note_mapped(node);
+                read(ReadKind::PageCache)
+            })?;
+            // Drops no longer go around this read, so one that begins after this check drops these pages too.
+            if lease.holds() {
+                break filled;
+            }
+        };
         if filled.length() < length {
             self.files.note_end_of_pages(node, request.offset + filled.length() as u64);
         }
@@ -113,8 +136,10 @@ impl Adapter {
     fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
         let inode = self.nodes.inode(node);
         let known = self.baselines.of(inode, node, offset, pages.len());
-        let merge = |present: &mut [u8]| baselines::merge(&known, pages, present);
-        self.client.write_back(handle, offset, pages.len(), &merge).errno()?;
+        let stored = pages.to_vec();
+        let merge =
+            move |present: &mut [u8], has_rivals| baselines::merge(&known, &stored, present, has_rivals);
+        self.client.write_back(handle, offset, pages.len(), Box::new(merge)).errno()?;
         self.baselines.record(inode, node, offset, pages);
         Ok(())
     }
@@ -142,7 +167,8 @@ impl Adapter {
         } else {
             let accepted = || {
                 let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_ambiguous.get();
-                if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES {
+                let has_pages = || !self.files.nodes_with_pages(InodeId(header.node)).is_empty();
+                if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES && !has_pages() {
                     self.files.note_write(node, header.unique, range.clone(), false);
                     is_answered.set(true);
                     reply(written);
@@ -227,6 +253,7 @@ impl Adapter {
     /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
     pub(super) fn copy(
         &self,
+        node: u64,
         header: InHeader,
         request: CopyFileRangeIn,
         call: &mut Call,
@@ -253,7 +280,7 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            let step = self.read(header.node, piece, call, memory).and_then(|filled| {
+            let step = self.read(node, piece, call, memory).and_then(|filled| {
                 let buffer = &filled.joined();
                 let write =
                     || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
@@ -283,6 +310,6 @@ impl Adapter {
     /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
     /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
     fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
-        if self.files.has_pages(target) { Err(Errno::OPNOTSUPP) } else { Ok(()) }
+        if self.files.nodes_with_pages(target).is_empty() { Ok(()) } else { Err(Errno::OPNOTSUPP) }
     }
 }

@@ -34,7 +34,7 @@ use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
 };
-use crate::fuse::{Device, Inspections, ReadAheadSetting, Request};
+use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
@@ -62,6 +62,8 @@ pub struct Adapter {
     last_directories: LastDirectories,
     lock_waiters: AtomicUsize,
     records: Records,
+    device: Arc<Device>,
+    pub mapped: Arc<MappedNodes>,
     leftovers: Arc<Leftovers>,
 }
 
@@ -97,7 +99,9 @@ impl Adapter {
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_pages(node))?;
         let adapter = Self {
-            leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device)),
+            leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
+            device,
+            mapped: Arc::new(MappedNodes::create()?),
             client,
             nodes: files.nodes(),
             files,
@@ -145,8 +149,7 @@ impl Adapter {
                 let transfer = arguments.take()?;
                 let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
                 let serve = || {
-                    let unsent =
-                        self.files.keep_aliases_fresh(InodeId(header.node), node, &transfer, write)?;
+                    let unsent = self.files.keep_pages_fresh(InodeId(header.node), node, &transfer, write)?;
                     unsent.into_iter().for_each(reply);
                     Ok(None)
                 };
@@ -154,8 +157,9 @@ impl Adapter {
             }
             opcode::COPY_FILE_RANGE => {
                 let copy: CopyFileRangeIn = arguments.take()?;
-                let serve =
-                    || self.copy(header, copy, call, memory).map(|copied| reply_early(copied.as_bytes()));
+                let serve = || {
+                    self.copy(node, header, copy, call, memory).map(|copied| reply_early(copied.as_bytes()))
+                };
                 return self.files.resize(copy.target_node, serve).map(|()| None);
             }
             opcode::FALLOCATE => {
@@ -224,6 +228,8 @@ impl Adapter {
                 self.nodes.note_getattr(inode, node, header.pid);
                 self.check_parent(node, header)?;
                 let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
+                // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
+                client.await_current_pages(inode).errno()?;
                 self.nodes.note_owners(node, &found);
                 self.last_directories.note_getattr(header.pid, node, &found);
                 Ok(if client.is_immutable(inode) {

@@ -94,7 +94,10 @@ impl Adapter {
         find: impl FnOnce(&Dentry) -> catena_client::Result<Attributes>,
     ) -> Result<Vec<u8>> {
         let (dentry, fetched_after) = (self.nodes.dentry(parent, name), Instant::now());
-        find(&dentry).errno().map(|found| self.reply_with_entry(header, &dentry, found, fetched_after))
+        let found = find(&dentry).errno()?;
+        // As for `GETATTR`.
+        self.client.await_current_pages(found.inode).errno()?;
+        Ok(self.reply_with_entry(header, &dentry, found, fetched_after))
     }
 
     fn reply_with_entry(

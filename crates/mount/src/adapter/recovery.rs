@@ -51,10 +51,21 @@ impl Adapter {
         Ok(HandedOver { _records: records })
     }
 
+    /// Call after [`Self::hand_over`], before any lease goes back.
+    pub fn drop_last_pages(&self) {
+        self.mapped.drop_pages(&self.device);
+    }
+
     /// Starts the work that waits for requests to be served, and so must not hold up the start.
     pub(super) fn take_over(&self) -> anyhow::Result<()> {
         self.baselines.free_all_unless(|inode| self.client.is_open_for_writing(inode));
-        self.files.with_pages().into_iter().for_each(|node| self.client.drop_pages(self.nodes.inode(node)));
+        for node in self.files.with_pages() {
+            let inode = self.nodes.inode(node);
+            self.client.drop_stale_pages(inode);
+            if self.client.is_open(inode) {
+                self.note_mapped(node);
+            }
+        }
         if !self.nodes.is_empty() || !self.leftovers.handles.lock().is_empty() {
             let leftovers = self.leftovers.clone();
             std::thread::Builder::new().name("leftovers".into()).spawn(move || leftovers.sweep())?;

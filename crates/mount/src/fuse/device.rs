@@ -25,11 +25,17 @@ const PAGE_LIMIT_SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
 /// The limit on kernels that have no such setting, and on those that cannot even negotiate.
 const FIXED_PAGE_LIMIT: usize = 256;
 const UNNEGOTIATED_PAGES: usize = 32;
-/// Read-ahead, write-back and asynchronous requests in flight. Each may occupy a thread.
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
+/// Read-ahead, write-back and asynchronous requests in flight. Each may occupy a thread. Page faults wait for a drop, and
+/// the drop for write-backs, so there must be room for more than the faults of a host's threads.
+const MAX_BACKGROUND_REQUESTS: u16 = 1536;
+/// Beyond this many, the kernel reads ahead only where a thread is waiting.
+const CONGESTION_THRESHOLD: u16 = 256;
 
 /// `FUSE_ATOMIC_O_TRUNC` is left out on purpose. Without it, the kernel follows an `OPEN` with a truncate, under its inode
 /// lock. With it, the kernel zeroes its size some time after the reply, and so can undo a later write's.
+///
+/// So is `FUSE_AUTO_INVAL_DATA`. Leases keep the pages current, and a needless drop can discard the buffer of a `read`
+/// into a mapping.
 const WANTED: u64 = ASYNC_READ
     | ASYNC_DIO
     | BIG_WRITES
@@ -37,7 +43,6 @@ const WANTED: u64 = ASYNC_READ
     | PARALLEL_DIROPS
     | POSIX_LOCKS
     | FLOCK_LOCKS
-    | AUTO_INVAL_DATA
     | CACHE_SYMLINKS
     | HANDLE_KILLPRIV_V2
     | INIT_EXT
@@ -94,7 +99,7 @@ impl Device {
             flags: agreed as u32,
             flags2: (agreed >> 32) as u32,
             max_background: MAX_BACKGROUND_REQUESTS,
-            congestion_threshold: MAX_BACKGROUND_REQUESTS,
+            congestion_threshold: CONGESTION_THRESHOLD,
             max_write: MAX_DATA_BYTES as u32,
             time_granularity_ns: 1,
             max_pages: pages as u16,
@@ -185,6 +190,12 @@ impl Device {
         let pages = InvalInodeOut { node, offset: bytes.start as i64, length: length as i64 };
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
         let _ = self.send(0, abi::NOTIFY_INVAL_INODE, pages.as_bytes());
+    }
+
+    /// Makes the kernel ignore the attributes in the replies that it has yet to act on. This waits for nothing.
+    pub fn drop_attributes(&self, node: u64) {
+        let no_pages = InvalInodeOut { node, offset: -1, length: 0 };
+        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes());
     }
 
     /// Makes the kernel's cached size of a file at least `size`. Only `FUSE_NOTIFY_STORE` does so whatever else is in

@@ -6,16 +6,18 @@ pub mod caller_memory;
 mod deadline;
 mod device;
 mod inspections;
+mod mapped_nodes;
 mod mount_point;
 mod read_ahead;
 mod request;
 pub mod slots;
 
-pub use deadline::with_deadline;
+pub use deadline::{until_blocked, with_deadline};
 pub use device::{
     Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, wanted_pages,
 };
 pub use inspections::Inspections;
+pub use mapped_nodes::MappedNodes;
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPE, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

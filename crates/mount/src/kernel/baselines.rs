@@ -27,6 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};
 
+/// The longest number that programs store with one instruction.
+const WORD_BYTES: usize = 8;
 const BLOCK_PAGES: usize = 32;
 /// About 150 MiB of hashes, for 64 GiB of pages. Beyond this the kernel is made to drop the pages.
 const MAX_BLOCKS: usize = 1 << 19;
@@ -44,7 +46,7 @@ const MAX_RECENT_REQUEST_PAGES: usize = 32;
 
 const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
                        copy that it needs to merge them; raise --mapping-copies-mib";
-const COLLISION: &str = "a mapping and another writer changed the same bytes at the same time";
+const COLLISION: &str = "a mapping and another writer changed the same word at the same time";
 
 /// The baselines of all files.
 pub struct Baselines {
@@ -350,33 +352,55 @@ impl Table {
 
 /// Applies to `present`, the file's current bytes, the differences between `pages` and their baselines. `present` may
 /// be shorter than `pages`.
-pub fn merge(baselines: &[Baseline], pages: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+///
+/// `has_rivals` says that another host may have written since the pages were read. Without rivals, any other change is
+/// a write on this host that raced with the stores, and the two may mix as they would on a local disk.
+pub fn merge(
+    baselines: &[Baseline],
+    pages: &[u8],
+    present: &mut [u8],
+    has_rivals: bool,
+) -> Result<(), &'static str> {
     let pairs = pages.chunks(page_size()).zip(present.chunks_mut(page_size()));
-    baselines.iter().zip(pairs).try_for_each(|(baseline, (page, present))| baseline.merge(page, present))
+    baselines
+        .iter()
+        .zip(pairs)
+        .try_for_each(|(baseline, (page, present))| baseline.merge(page, present, has_rivals))
 }
 
 impl Baseline {
-    fn merge(&self, page: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+    fn merge(&self, page: &[u8], present: &mut [u8], has_rivals: bool) -> Result<(), &'static str> {
         let stored = &page[..present.len()];
         if self.hash == Some(hash_of(present)) {
             present.copy_from_slice(stored);
         } else if stored != present && self.hash != Some(hash_of(page)) {
-            merge_bytes(self.page.as_ref().ok_or(NO_COPY)?, stored, present)?;
+            let baseline = &self.page.as_ref().ok_or(NO_COPY)?[..present.len()];
+            if has_rivals && could_mix_values(baseline, stored, present) {
+                return Err(COLLISION);
+            }
+            for ((&old, &ours), theirs) in baseline.iter().zip(stored).zip(present) {
+                *theirs = if ours == old { *theirs } else { ours };
+            }
         }
         Ok(())
     }
 }
 
-/// A store that leaves a byte as it was cannot be seen. So if the two writers collide at one byte, the mapping may also
-/// have stored to other bytes that only the other writer seems to have changed, and a merge could mix two values.
-fn merge_bytes(baseline: &[u8], stored: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+/// A store that leaves a byte as it was cannot be seen. So the mapping may also have stored to bytes that only the other
+/// writer seems to have changed. That is likely if both changed one word, and possible anywhere in the page if they gave
+/// one byte different values.
+fn could_mix_values(baseline: &[u8], stored: &[u8], present: &[u8]) -> bool {
     let (mut collides, mut keeps_theirs) = (false, false);
-    for ((&old, &ours), theirs) in baseline.iter().zip(stored).zip(present) {
-        collides |= ours != old && *theirs != old && ours != *theirs;
-        keeps_theirs |= ours == old && *theirs != old;
-        *theirs = if ours == old { *theirs } else { ours };
+    for ((old, ours), theirs) in
+        baseline.chunks(WORD_BYTES).zip(stored.chunks(WORD_BYTES)).zip(present.chunks(WORD_BYTES))
+    {
+        let bytes = || old.iter().zip(ours).zip(theirs).map(|((old, ours), theirs)| (old, ours, theirs));
+        let keeps_theirs_here = bytes().any(|(old, ours, theirs)| ours == old && theirs != old);
+        collides |= bytes()
+            .any(|(old, ours, theirs)| ours != old && ours != theirs && (theirs != old || keeps_theirs_here));
+        keeps_theirs |= keeps_theirs_here;
     }
-    if collides && keeps_theirs { Err(COLLISION) } else { Ok(()) }
+    collides && keeps_theirs
 }
 
 #[cfg(test)]
@@ -393,7 +417,7 @@ mod tests {
 
     fn write_back(baselines: &Baselines, page: &[u8], present: &[u8]) -> Result<Vec<u8>, &'static str> {
         let mut merged = present.to_vec();
-        merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged).map(|()| merged)
+        merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, false).map(|()| merged)
     }
 
     #[test]
@@ -403,7 +427,14 @@ mod tests {
         assert_eq!(write_back(&baselines, b"a.c.", b".b..").unwrap(), b"abc.");
         assert_eq!(write_back(&baselines, b"aa..", b".b..").unwrap(), b"aa..");
         assert_eq!(write_back(&baselines, b"a..a", b".b").unwrap(), b"ab");
-        assert_eq!(write_back(&baselines, b"a...", b"bb.."), Err(COLLISION));
+        let with_rivals = |page: &[u8], present: &[u8]| {
+            let mut merged = present.to_vec();
+            merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, true).map(|()| merged)
+        };
+        assert_eq!(with_rivals(b"a...", b"bb.."), Err(COLLISION));
+        assert_eq!(with_rivals(b"a...", b".b.."), Err(COLLISION));
+        assert_eq!(with_rivals(b"aa..", b".b..").unwrap(), b"aa..");
+        assert_eq!(with_rivals(b"a...\0\0\0\0\0", b"....\0\0\0\0b").unwrap(), b"a...\0\0\0\0b");
     }
 
     #[test]

@@ -24,11 +24,12 @@ use rustix::io::Result;
 use super::access::Access;
 use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
+use super::page_reads::PageReads;
 use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
-use crate::fuse::{Device, caller, with_deadline};
+use crate::fuse::{Device, caller, until_blocked, with_deadline};
 
 /// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
@@ -38,8 +39,7 @@ pub struct Files {
     table: Mutex<HashMap<u64, Box<SavedFile>>>,
     records: Records,
     update_forced: Condvar,
-    /// The page reads that are being served, each with its node.
-    page_reads: Mutex<Vec<(u64, Range<u64>)>>,
+    page_reads: PageReads,
 }
 
 impl Files {
@@ -57,7 +57,7 @@ impl Files {
             table: Mutex::new(table),
             records: records.clone(),
             update_forced: Condvar::new(),
-            page_reads: Mutex::default(),
+            page_reads: PageReads::default(),
         })
     }
 
@@ -72,12 +72,6 @@ impl Files {
     /// The nodes that may have pages.
     pub fn with_pages(&self) -> Vec<u64> {
         self.table.lock().iter().filter(|(_, file)| file.state().has_pages).map(|(&node, _)| node).collect()
-    }
-
-    /// Whether any node of the file may have pages.
-    pub fn has_pages(&self, inode: InodeId) -> bool {
-        let table = self.table.lock();
-        self.nodes.all(inode).iter().any(|node| table.get(node).is_some_and(|file| file.state().has_pages))
     }
 
     /// Chooses the FUSE node with which to answer `user`'s lookup of a file. `dentry` and `verified` are as for
@@ -243,16 +237,90 @@ impl Files {
     }
 
     /// Serves a request that fills the pages of `bytes`.
-    pub fn read_pages<T>(&self, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
+    ///
+    /// Only one of a file's nodes has any one page, so that all mappings on this host show the same bytes.
+    pub fn read_pages<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: Range<u64>,
+        mut read: impl FnMut() -> T,
+    ) -> T {
         if let Some(file) = self.table.lock().get_mut(&node).filter(|file| !file.state().has_pages) {
             file.change(node, &self.records, |file| file.has_pages = true);
         }
-        let entry = (node, bytes);
-        self.page_reads.lock().push(entry.clone());
-        let outcome = read();
-        let mut reads = self.page_reads.lock();
-        reads.iter().position(|other| *other == entry).map(|position| reads.swap_remove(position));
-        outcome
+        if self.aliases_with_pages(inode, node).is_empty() {
+            let outcome = self.page_reads.serve(node, bytes.clone(), &mut read);
+            // An alias's first read may have gone around this one.
+            if self.aliases_with_pages(inode, node).is_empty() {
+                return outcome;
+            }
+        }
+        self.page_reads.serve_in_turn(inode, node, bytes.clone(), || {
+            for alias in self.aliases_with_pages(inode, node) {
+                self.page_reads.drop_other_pages(&self.device, alias, &bytes);
+            }
+            read()
+        })
+    }
+
+    /// Call before a direct read through `node`, for which the kernel writes back only that node's pages.
+    pub fn write_back_aliases(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: Range<u64>,
+        is_writable: impl FnOnce() -> bool,
+    ) {
+        let aliases = self.aliases_with_pages(inode, node);
+        if !aliases.is_empty() && is_writable() {
+            self.drop_for_transfer(aliases, bytes);
+        }
+    }
+
+    /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
+    /// that is being served. So it is waited for only briefly.
+    fn drop_for_transfer(&self, nodes: Vec<u64>, bytes: Range<u64>) {
+        let device = self.device.clone();
+        if !nodes.is_empty() && !bytes.is_empty() {
+            with_deadline(move || nodes.into_iter().for_each(|it| device.drop_some_pages(it, bytes.clone())));
+        }
+    }
+
+    fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
+        self.nodes_with_pages(inode).into_iter().filter(|&alias| alias != node).collect()
+    }
+
+    /// Roughly the file's size, if the node may have pages.
+    pub fn size_if_paged(&self, node: u64) -> Option<u64> {
+        let table = self.table.lock();
+        table
+            .get(&node)
+            .map(|file| file.state())
+            .filter(|it| it.has_pages)
+            .map(|it| it.latest.max(it.min_size))
+    }
+
+    /// Call before the kernel is given pages of a file of `size` bytes. The kernel crops write-backs at its own size,
+    /// and takes a page past that size for the end of the file.
+    pub fn prepare_for_pages(
+        &self,
+        node: u64,
+        size: u64,
+        fetch: impl FnOnce() -> Result<Attributes>,
+    ) -> Result<()> {
+        if self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size) {
+            // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
+            self.device.drop_attributes(node);
+            self.fetch_and_raise(node, 0, fetch, |size| self.raise_size_beside_read(node, size))?;
+        }
+        Ok(())
+    }
+
+    /// The kernel sets the size, and then waits for the last page, which may be the one that the caller is reading.
+    fn raise_size_beside_read(&self, node: u64, size: u64) {
+        let device = self.device.clone();
+        until_blocked(move || device.raise_size(node, size));
     }
 
     /// For a node of any kind.
@@ -269,37 +337,28 @@ impl Files {
         self.nodes.forget_inherited(node).inspect(|_record| drop(files.remove(&node))).is_some()
     }
 
+    /// Has the kernel write back and drop the file's pages.
     pub fn drop_pages(&self, inode: InodeId) {
-        let nodes = self.nodes.all(inode);
-        let is_being_read = |node| self.page_reads.lock().iter().any(|read| read.0 == node);
-        if nodes.len() > 1 || nodes.iter().any(|&node| is_being_read(node)) {
-            nodes.iter().for_each(|&node| self.drop_idle_pages(node));
-        }
-        nodes.into_iter().for_each(|node| self.drop_nodes_pages(node));
+        let nodes = self.nodes_with_pages(inode);
+        nodes
+            .into_iter()
+            .for_each(|node| self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX)));
     }
 
-    /// The kernel drops pages in order, and waits for each that is being read. On a partitioned host such a read does
-    /// not end, so the pages between the reads are dropped first.
-    fn drop_idle_pages(&self, node: u64) {
-        if !self.get(node).is_some_and(|file| file.has_pages) {
-            return;
-        }
-        let reads = self.page_reads.lock().clone().into_iter().filter(|read| read.0 == node);
-        let mut reads = Vec::from_iter(reads.map(|(_, bytes)| bytes));
-        reads.sort_by_key(|read| read.start);
-        let mut start = 0;
-        for read in reads.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
-            if start < read.start {
-                self.device.drop_some_pages(node, start..read.start);
-            }
-            start = start.max(read.end);
-        }
+    /// Only these are told to drop pages, because that also makes the kernel ignore the attributes in replies that are in
+    /// flight.
+    pub fn nodes_with_pages(&self, inode: InodeId) -> Vec<u64> {
+        let (table, mut nodes) = (self.table.lock(), Vec::from_iter(self.nodes.all(inode)));
+        nodes.retain(|node| table.get(node).is_some_and(|file| file.state().has_pages));
+        nodes
     }
 
-    /// Serves a write through `node`. The kernel keeps that node's pages in step with the write, but not the pages of
-    /// the file's aliases. Those are dropped before the write, which writes back their changes first, and again after
-    /// it.
-    pub fn keep_aliases_fresh<T>(
+    /// Serves a write through `node`, and keeps the file's pages in step with it.
+    ///
+    /// The kernel drops that node's pages before the write, but older kernels keep a page that is read again before the
+    /// write has been applied. The pages of the file's aliases are dropped before the write, which writes back their
+    /// changes first, and again after it.
+    pub fn keep_pages_fresh<T>(
         &self,
         inode: InodeId,
         node: u64,
@@ -310,20 +369,14 @@ impl Files {
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
             return write();
         }
-        let aliases = Vec::from_iter(self.nodes.all(inode).into_iter().filter(|&alias| alias != node));
-        let drop_their_pages = || aliases.iter().for_each(|&alias| self.drop_nodes_pages(alias));
-        drop_their_pages();
+        let written = request.offset..request.offset.saturating_add(request.size.into());
+        // Each node has its own remembered size, so an append may land anywhere.
+        let drop_aliases = || self.drop_for_transfer(self.aliases_with_pages(inode, node), 0..u64::MAX);
+        drop_aliases();
         let outcome = write();
-        drop_their_pages();
+        drop_aliases();
+        self.drop_for_transfer(self.size_if_paged(node).map(|_| node).into_iter().collect(), written);
         outcome
-    }
-
-    /// Skips a node that has no pages, because dropping pages also makes the kernel ignore the attributes in replies
-    /// that are in flight.
-    fn drop_nodes_pages(&self, node: u64) {
-        if self.get(node).is_some_and(|file| file.has_pages) {
-            self.device.drop_pages(node);
-        }
     }
 
     /// Serves and answers a [resizing call](SavedFile): one whose reply can change the kernel's size.
@@ -353,6 +406,16 @@ impl Files {
         thread: u32,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Attributes> {
+        self.fetch_and_raise(node, thread, fetch, |size| self.device.raise_size(node, size))
+    }
+
+    fn fetch_and_raise(
+        &self,
+        node: u64,
+        thread: u32,
+        fetch: impl FnOnce() -> Result<Attributes>,
+        raise_size: impl FnOnce(u64),
+    ) -> Result<Attributes> {
         let Some(before) = self.after_forced_update(node) else { return fetch() };
         let fetched_after = Instant::now();
         let attributes = fetch()?;
@@ -369,11 +432,7 @@ impl Files {
                 .filter(|&forcing_thread| forcing_thread != thread)
                 .into_iter()
                 .for_each(caller::await_progress);
-            self.device.raise_size(node, size);
-            // The kernel would have done this on seeing the file grow: its last page ends in zeros.
-            if size >= now.latest {
-                self.drop_nodes_pages(node);
-            }
+            raise_size(size);
             self.change(node, |file| {
                 if file.shrinks == before.shrinks
                     && file.forced_updates_begun == before.forced_updates_answered

@@ -9,6 +9,7 @@ pub(crate) mod baselines;
 mod file;
 pub(crate) mod files;
 pub(crate) mod nodes;
+mod page_reads;
 pub(crate) mod records;
 pub(crate) mod refusals;
 mod renamers;

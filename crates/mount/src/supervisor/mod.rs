@@ -10,10 +10,12 @@ mod backoff;
 mod control;
 mod process;
 pub mod protocol;
+mod watchdog;
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -26,6 +28,7 @@ use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
 use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, Order, REPLACEMENT, RESTART, Report};
+use self::watchdog::Watchdog;
 use crate::fuse::{Device, MountPoint, Mounted, ReadAheadSetting, slots};
 
 /// The signals that unmount.
@@ -59,7 +62,7 @@ pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> R
 struct Mount {
     /// Dropping it unmounts.
     mounted: Option<Mounted>,
-    device: Device,
+    device: Arc<Device>,
     read_ahead: Option<ReadAheadSetting>,
     listener: Listener,
     options: MountOptions,
@@ -73,7 +76,7 @@ impl Mount {
         Ok(Self {
             read_ahead: mounted.read_ahead_setting(),
             mounted: Some(mounted),
-            device,
+            device: Arc::new(device),
             listener,
             options,
         })
@@ -109,6 +112,8 @@ struct Supervisor {
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
     pid_file: Option<PathBuf>,
+    /// For the last process that served.
+    watchdog: Option<Watchdog>,
 }
 
 impl Supervisor {
@@ -126,6 +131,7 @@ impl Supervisor {
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
             pid_file,
+            watchdog: None,
         })
     }
 
@@ -152,6 +158,7 @@ impl Supervisor {
     fn next_event(&mut self, process: &mut Process) -> Option<Event> {
         let event = process.next_event();
         self.check_signals();
+        self.watchdog.iter_mut().for_each(Watchdog::check);
         match event {
             Some(Event::Reported(Report::StopRequested {})) => self.is_stopping = true,
             Some(Event::Reported(Report::Unmounted {})) => {
@@ -226,6 +233,8 @@ impl Supervisor {
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());
+                let watch = |file| Watchdog::new(file, mount.device.clone());
+                self.watchdog = process.mapped_nodes.take().map(watch).transpose()?;
                 Ok(())
             }
             report => Err(unexpected(&report)),
@@ -236,6 +245,8 @@ impl Supervisor {
     fn restart(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
         let mut failure = anyhow!("{}", self.end(process));
         mount.check_can_recover().with_context(|| failure.to_string())?;
+        // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
+        self.watchdog.take().inspect(Watchdog::drop_pages);
         while !self.is_stopping {
             let Some(pause) = self.backoff.next_pause(Instant::now()) else {
                 return Err(
@@ -294,6 +305,7 @@ impl Supervisor {
             Err(error) => return Err(error.context("the old process did not hand over")),
         }
         process.end();
+        self.watchdog = None;
         let started = self.resume(&mut successor).and_then(|()| self.serve(&mut successor, mount));
         started.context("the new process failed while taking over, so the old program runs again")?;
         *process = successor;

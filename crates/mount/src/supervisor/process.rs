@@ -80,6 +80,8 @@ pub struct Process {
     pub program: Program,
     /// Known once it has reported [`Report::Prepared`].
     pub proc_id: Option<u32>,
+    /// The file that came with [`Report::Serving`].
+    pub mapped_nodes: Option<OwnedFd>,
     child: Option<Child>,
     channel: Channel,
     /// The reason from [`Report::Failed`].
@@ -104,7 +106,15 @@ impl Process {
         command.env(ROLE_VARIABLE, role).env_remove("NOTIFY_SOCKET");
         command.envs((role == RESTART).then_some((SETTINGS_VARIABLE, &program.settings)));
         let child = command.spawn().with_context(|| format!("cannot run {}", program.path.display()))?;
-        Ok(Self { program, proc_id: None, child: Some(child), channel, failure: None, sockets: Vec::new() })
+        Ok(Self {
+            program,
+            proc_id: None,
+            mapped_nodes: None,
+            child: Some(child),
+            channel,
+            failure: None,
+            sockets: Vec::new(),
+        })
     }
 
     /// If the process has died, the order is lost, and [`Self::next_event`] tells of the death.
@@ -130,6 +140,10 @@ impl Process {
             Ok((Report::Failed { reason }, _)) => {
                 self.failure = Some(reason);
                 None
+            }
+            Ok((report @ Report::Serving {}, mut descriptors)) => {
+                self.mapped_nodes = descriptors.pop();
+                Some(Event::Reported(report))
             }
             Ok((report, descriptors)) => {
                 self.sockets.extend(descriptors);

@@ -69,6 +69,7 @@ pub enum Report {
         proc_id: Option<u32>,
     },
     Resumed {},
+    /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).
     Serving {},
     HandedOver {},
     StillServing {

@@ -74,6 +74,15 @@ pub enum Want {
     WriteSlice,
     /// `Owned`, whoever else wants the file. Use it for the call that needed it before answering a recall.
     Own,
+    /// `Cached`, whoever is writing, or `Owned` if the caller has that already. The kernel's pages need it. Since
+    /// protocol version 8.
+    Cache,
+    /// As `Own`, but ahead of the calls that are waiting. It is for stores to a mapping, which were made under a lease
+    /// that those calls are recalling. Since protocol version 8.
+    WriteBack,
+    /// As `Own`, for pages that may never be modified. A new owner [starts as synced](InodeInfo::is_owner_synced). Since
+    /// protocol version 8.
+    Map,
 }
 
 /// An inode as it was at `serial`, with the rights that are granted now.
@@ -110,6 +119,9 @@ pub struct InodeInfo {
     /// writes can make this true.
     #[serde(default)]
     pub has_dropped_writes: bool,
+    /// With a grant of `Owned`: the owner must send [`ResumeWriting`](super::Operation::ResumeWriting) before it writes.
+    #[serde(default)]
+    pub is_owner_synced: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

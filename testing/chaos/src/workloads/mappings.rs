@@ -1,10 +1,10 @@
 //! Every mount has a word of its own in each of two chunks. It changes those, and watches the others' through
 //! a mapping.
 //!
-//! Each word must be a linearizable register, as in [`overwrite`]. So a mapping must be current after
-//! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never
-//! refreshed by an `open`. They may lag by [`MAX_LAG`], not counting the time for which their host was hit.
-//! The fourth file is watched with plain reads, which the mount's cache answers.
+//! Each word must be a linearizable register, as in [`overwrite`]. So a mapping must be as current as a `read`, and a
+//! store must not undo a neighbour's in the same page. Some mappings are never refreshed by an `open`. They are excused
+//! only while their own host is hit, since nothing runs there that could drop a page. In [`CONTESTED`] all mounts store
+//! to the same words. One file is watched with plain reads, which the mount's cache answers.
 
 use std::ops::Range;
 
@@ -19,18 +19,18 @@ use crate::recorder::{Outcome, Recorder, mount_beside, rest};
 
 pub const WORKLOAD: Workload = Workload { name: "mappings", start, audit, check };
 
-const LAGGING: &str = "mappings/lagging";
+const CONTESTED: &str = "mappings/contested";
 /// With how each is changed, and how it is watched.
-const FILES: [(&str, Mapped, Mapped); 4] = [
+const FILES: [(&str, Mapped, Mapped); 5] = [
     ("mappings/stored", Mapped::Reopened, Mapped::Reopened),
     ("mappings/written", Mapped::No, Mapped::Reopened),
-    (LAGGING, Mapped::No, Mapped::Kept),
+    ("mappings/kept", Mapped::No, Mapped::Kept),
     ("mappings/cached", Mapped::No, Mapped::No),
+    (CONTESTED, Mapped::Kept, Mapped::Kept),
 ];
 const PAGE: u64 = 4096;
-/// The documents say a little over a second. Dropping a page can also wait for a read that a fault has
-/// stalled.
-const MAX_LAG: Time = 10 * SECOND;
+/// A mount that has been frozen needs a moment to notice that its lease has ended.
+const WAKE_UP_TIME: Time = 2 * SECOND;
 /// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's
 /// pause, after another host has been given the file.
 const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
@@ -53,7 +53,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
                 loop {
                     rest(random, 0..200);
                     if is_changing(recorder, index, host) {
-                        file.write(word_of(host, changed, random.random()), WORD, recorder.stamp())?;
+                        file.write(word_of(path, host, changed, random.random()), WORD, recorder.stamp())?;
                     }
                 }
             });
@@ -63,12 +63,14 @@ fn start(recorder: &'static Recorder) -> Outcome {
                 let file = recorder.open(host, path, Mode { mapped: watched, ..plain(Access::Read) })?;
                 loop {
                     rest(random, rest_ms.clone());
-                    // A host sees its own stores before the others can.
+                    // A host sees its own stores before the others can, and a fault may then drop them.
                     let other = mount_beside(recorder.any_spared(random));
                     let other =
                         if changed == Mapped::No { other } else { random.random_range(recorder.mounts()) };
-                    if other != host {
-                        file.read(word_of(other, changed, random.random()), WORD)?;
+                    let is_spared = recorder.spared().contains(&host);
+                    let may_watch = if path == CONTESTED { is_spared } else { other != host };
+                    if may_watch {
+                        file.read(word_of(path, other, changed, random.random()), WORD)?;
                     }
                 }
             });
@@ -79,7 +81,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
 
 /// All hosts, one, or none. Pages last only while nobody changes the file.
 fn is_changing(recorder: &Recorder, file: u64, host: u16) -> bool {
-    let mut random = recorder.random_for(now() / (3 * SECOND) * 4 + file);
+    let mut random = recorder.random_for(now() / (3 * SECOND) * FILES.len() as u64 + file);
     match random.random_range(0..4) {
         0 => true,
         1 => random.random_range(recorder.mounts()) == host,
@@ -88,7 +90,8 @@ fn is_changing(recorder: &Recorder, file: u64, host: u16) -> bool {
 }
 
 /// Stores share a page. Writes do not, because a host's own write would refresh its view of that page.
-fn word_of(host: u16, changed: Mapped, is_second: bool) -> u64 {
+fn word_of(path: &str, host: u16, changed: Mapped, is_second: bool) -> u64 {
+    let host = if path == CONTESTED { 0 } else { host };
     u64::from(is_second) * CHUNK + u64::from(host) * if changed == Mapped::No { PAGE } else { WORD }
 }
 
@@ -96,7 +99,7 @@ fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
     for (path, changed, _) in FILES {
         let file = recorder.open(0, path, plain(Access::Read))?;
         for (host, is_second) in recorder.mounts().flat_map(|host| [(host, false), (host, true)]) {
-            file.read(word_of(host, changed, is_second), WORD)?;
+            file.read(word_of(path, host, changed, is_second), WORD)?;
         }
     }
     Ok(())
@@ -104,18 +107,18 @@ fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
 
 fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
     let backdated = |&call: &&Call| {
-        let lags = call.path == LAGGING && matches!(call.request, Request::Read { .. });
-        let start = if lags && !history.is_audit(call) { earliest(history, call) } else { call.start };
+        let is_kept = history.mode(call).is_some_and(|mode| mode.mapped == Mapped::Kept);
+        let is_load = is_kept && matches!(call.request, Request::Read { .. });
+        let start = if is_load { earliest(history, call) } else { call.start };
         Call { start, ..call.clone() }
     };
     let calls = Vec::from_iter(calls.iter().map(backdated));
     (overwrite::WORKLOAD.check)(history, &Vec::from_iter(&calls))
 }
 
-/// The earliest state that a lagging mapping may show. One whose mount was killed keeps its pages for ever.
+/// The earliest state that a kept mapping may show. One whose mount was killed keeps its pages for ever.
 fn earliest(history: &History, look: &Call) -> Time {
-    let start = look.start.saturating_sub(MAX_LAG);
     let hits = history.timeline.hits_during(look.host, history.opened(look), look.end);
-    let hits = hits.filter(|hit| hit.killed || hit.until >= start);
-    hits.map(|hit| hit.from.saturating_sub(MAX_LAG)).fold(start, Time::min)
+    let hits = hits.filter(|hit| hit.killed || hit.until.saturating_add(WAKE_UP_TIME) >= look.start);
+    hits.map(|hit| hit.from).fold(look.start, Time::min)
 }

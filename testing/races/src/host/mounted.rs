@@ -117,9 +117,14 @@ impl File for Descriptor {
         if self.mapping.get().is_none() {
             let _ = self.mapping.set(self.mapper.map(&self.file, false)?);
         }
-        fs::File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
         let mut word = [0; size_of::<Cell>()];
-        let loaded = self.mapping.get().and_then(|mapping| mapping.load(offset, &mut word).ok());
+        let mut load = || self.mapping.get().and_then(|mapping| mapping.load(offset, &mut word).ok());
+        // A load past the remembered size fails without asking the mount, so only that is tried again after an `open`.
+        let mut loaded = load();
+        if loaded.is_none() {
+            fs::File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
+            loaded = load();
+        }
         Ok(loaded.map(|()| Cell::from_le_bytes(word)))
     }
 

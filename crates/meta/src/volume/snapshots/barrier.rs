@@ -152,6 +152,7 @@ impl Volume {
     /// Whether a new lease must wait for a snapshot. A reader waits only until its own file is at rest, since a repair
     /// needs a moment without readers.
     pub(in crate::volume) fn barrier_withholds(&self, inode: InodeId, want: Want) -> bool {
-        self.is_behind_barrier(inode) && (want != Want::Read || self.tree.write_epochs.contains_key(&inode))
+        self.is_behind_barrier(inode)
+            && (!matches!(want, Want::Read | Want::Cache) || self.tree.write_epochs.contains_key(&inode))
     }
 }

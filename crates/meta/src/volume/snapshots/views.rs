@@ -75,12 +75,13 @@ impl Volume {
     fn view_info(&self, inode: InodeId, want: Want, serial: Serial) -> Result<InodeInfo, Error> {
         let view = self.tree.view(inode).ok_or(Error::Stale)?;
         match (want, view.record.kind) {
-            (Want::Name | Want::Status, _) | (Want::Read, Kind::File) => {}
+            (Want::Name | Want::Status, _) | (Want::Read | Want::Cache, Kind::File) => {}
             (_, Kind::File) => return Err(Error::Immutable),
             (_, Kind::Directory) => return Err(Error::IsDirectory),
             _ => return Err(Error::Invalid),
         }
-        let sends_layout = want == Want::Read || view.layout.runs().len() <= MAX_UNASKED_RUNS;
+        let sends_layout =
+            matches!(want, Want::Read | Want::Cache) || view.layout.runs().len() <= MAX_UNASKED_RUNS;
         Ok(InodeInfo {
             inode,
             serial,
@@ -93,6 +94,7 @@ impl Volume {
             frozen_below: view.snapshot.frozen_below,
             origins: self.tree.origins_of_view(&view),
             has_dropped_writes: false,
+            is_owner_synced: false,
         })
     }
 }

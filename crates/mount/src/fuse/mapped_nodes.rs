@@ -1,0 +1,166 @@
+//! The nodes that programs may have mapped, in memory that the supervisor shares.
+//!
+//! A load from a mapping makes no request, so it goes on working while the serving process is dead or frozen, and its
+//! lease runs out. The supervisor then drops the pages of these nodes. So does a process that hands over.
+//!
+//! The supervisor may be of an earlier release, so the layout never changes. It is words of 64 bits: a deadline, a count
+//! of entries, and the entries. Each has a node, or zero if it is free, and roughly the file's size.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use catena_types::Moment;
+use memmap2::MmapRaw;
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
+use rustix::param::page_size;
+
+use super::{Device, until_blocked};
+
+/// Only the part that is used takes memory.
+const FILE_BYTES: u64 = 256 << 20;
+const DEADLINE: usize = 0;
+const COUNT: usize = 1;
+const FIRST_ENTRY: usize = 2;
+/// A range whose drop is held up is tried again in this many parts.
+const PARTS: u64 = 8;
+/// Each drop that is held up keeps a thread until requests are served again.
+const MAX_HELD_UP: usize = 512;
+
+/// The list of one serving process.
+pub struct MappedNodes {
+    file: OwnedFd,
+    map: MmapRaw,
+    /// Used only by the serving process.
+    positions: Mutex<Positions>,
+}
+
+#[derive(Default)]
+struct Positions {
+    by_node: HashMap<u64, usize>,
+    free: Vec<usize>,
+}
+
+/// Pages to drop. The last range of a file is open-ended, since its size may be out of date.
+#[derive(Clone)]
+struct Job {
+    node: u64,
+    pages: Range<u64>,
+    is_last: bool,
+}
+
+impl MappedNodes {
+    pub fn create() -> io::Result<Self> {
+        let file = memfd_create("catena-mapped-nodes", MemfdFlags::CLOEXEC)?;
+        ftruncate(&file, FILE_BYTES)?;
+        Self::open(file).inspect(|nodes| nodes.words()[DEADLINE].store(u64::MAX, SeqCst))
+    }
+
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        if fstat(&file)?.st_size as u64 != FILE_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Self { map: MmapRaw::map_raw(&file)?, file, positions: Mutex::default() })
+    }
+
+    fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is aligned and lives as long as `self`, nobody truncates its file, and both processes
+        // use it only through these atomics.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / size_of::<u64>()) }
+    }
+
+    /// Unless this is called again, the supervisor drops the pages at `deadline`.
+    pub fn set_deadline(&self, deadline: Moment) {
+        self.words()[DEADLINE].store(deadline.0.as_nanos() as u64, SeqCst);
+    }
+
+    pub fn deadline(&self) -> Moment {
+        Moment(Duration::from_nanos(self.words()[DEADLINE].load(SeqCst)))
+    }
+
+    pub fn add(&self, node: u64, size: u64) {
+        let (Positions { by_node, free }, words) = (&mut *self.positions.lock(), self.words());
+        let next = || free.pop().unwrap_or_else(|| words[COUNT].fetch_add(1, SeqCst) as usize);
+        let position = *by_node.entry(node).or_insert_with(next);
+        if let Some([listed, listed_size, ..]) = words.get(FIRST_ENTRY + 2 * position..) {
+            listed_size.store(size, SeqCst);
+            listed.store(node, SeqCst);
+        }
+    }
+
+    /// `is_open` is asked under the lock that [`Self::add`] takes.
+    pub fn remove_unless(&self, nodes: &[u64], is_open: impl FnOnce() -> bool) {
+        let Positions { by_node, free } = &mut *self.positions.lock();
+        if nodes.iter().any(|node| by_node.contains_key(node)) && !is_open() {
+            for position in nodes.iter().filter_map(|node| by_node.remove(node)) {
+                self.words().get(FIRST_ENTRY + 2 * position).inspect(|listed| listed.store(0, SeqCst));
+                free.push(position);
+            }
+        }
+    }
+
+    /// Drops the nodes' pages while no request is being served.
+    ///
+    /// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
+    /// page until its request is served. The pages after it are reached by splitting the range.
+    pub fn drop_pages(&self, device: &Arc<Device>) {
+        let count = self.words()[COUNT].load(SeqCst) as usize;
+        let entries = self.words()[FIRST_ENTRY..].chunks(2).take(count);
+        let jobs = entries.map(|entry| Job {
+            node: entry[0].load(SeqCst),
+            pages: 0..entry[1].load(SeqCst).div_ceil(page_size() as u64),
+            is_last: true,
+        });
+        let mut jobs = VecDeque::from_iter(jobs.filter(|job| job.node != 0));
+        let mut held_up = 0;
+        while !jobs.is_empty() {
+            let (queue, device) = (Arc::new(Mutex::new((jobs, None))), device.clone());
+            let shared = queue.clone();
+            let next = move || {
+                let (jobs, current) = &mut *shared.lock();
+                *current = jobs.pop_front();
+                current.clone()
+            };
+            until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
+            let current;
+            (jobs, current) = std::mem::take(&mut *queue.lock());
+            held_up += 1;
+            jobs.extend(current.filter(|_| held_up < MAX_HELD_UP).into_iter().flat_map(Job::split));
+            if held_up >= 2 * MAX_HELD_UP {
+                return tracing::warn!("some mapped pages cannot be dropped until the mount is served again");
+            }
+        }
+    }
+}
+
+impl AsFd for MappedNodes {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+impl Job {
+    fn run(&self, device: &Device) {
+        let [start, end] = [self.pages.start, self.pages.end].map(|it| it.saturating_mul(page_size() as u64));
+        device.drop_some_pages(self.node, start..if self.is_last { u64::MAX } else { end });
+    }
+
+    fn split(self) -> Vec<Self> {
+        let Range { start, end } = self.pages;
+        if end - start <= 1 {
+            return Vec::new();
+        }
+        let step = (end - start).div_ceil(PARTS);
+        let part = |first: u64| Self {
+            node: self.node,
+            pages: first..end.min(first + step),
+            is_last: self.is_last && first + step >= end,
+        };
+        (start..end).step_by(step as usize).map(part).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! Drops a node's pages without waiting for the page reads that are being served.
+//!
+//! The kernel drops pages in order, and waits for each that is being read. Such a read may be waiting for a lease that
+//! this host gets only after the drop, or for a chain that is down. Its pages hold nothing yet, so the drop goes around
+//! them. A read can also begin during the drop and stop it. That attempt is then left to end by itself, and another
+//! takes its place.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::time::Duration;
+
+use catena_client::InodeId;
+use parking_lot::{Condvar, Mutex};
+
+use crate::fuse::Device;
+
+/// How often a drop that has not finished looks for a read that may have stopped it.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The page reads that are being served, and have not yet learned whether their bytes may become pages.
+#[derive(Default)]
+pub struct PageReads {
+    table: Mutex<Table>,
+    /// The files for which a read [has its turn](Self::serve_in_turn).
+    turns: Mutex<HashSet<InodeId>>,
+    turn_ended: Condvar,
+}
+
+#[derive(Default)]
+struct Table {
+    reads: Vec<PageRead>,
+    latest: u64,
+}
+
+struct PageRead {
+    number: u64,
+    node: u64,
+    bytes: Range<u64>,
+}
+
+impl PageReads {
+    /// Has drops go around `bytes` while `read` runs.
+    pub fn serve<T>(&self, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
+        let mut table = self.table.lock();
+        table.latest += 1;
+        let number = table.latest;
+        table.reads.push(PageRead { number, node, bytes });
+        drop(table);
+        let outcome = read();
+        self.table.lock().reads.retain(|read| read.number != number);
+        outcome
+    }
+
+    /// As [`Self::serve`], for one read of the file at a time. No drop in a later turn goes around this read.
+    pub fn serve_in_turn<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: Range<u64>,
+        read: impl FnOnce() -> T,
+    ) -> T {
+        let outcome = self.serve(node, bytes, || {
+            self.turn_ended.wait_while(&mut self.turns.lock(), |turns| !turns.insert(inode));
+            // The thread for which the last page was read gets to use it.
+            std::thread::sleep(POLL_INTERVAL / 4);
+            read()
+        });
+        self.turns.lock().remove(&inode);
+        self.turn_ended.notify_all();
+        outcome
+    }
+
+    /// Returns once the kernel has written back and dropped every page in `bytes` that it had read before this call.
+    pub fn drop_other_pages(&self, device: &Arc<Device>, node: u64, bytes: &Range<u64>) {
+        while !self.try_to_drop(device, node, bytes) {}
+    }
+
+    fn try_to_drop(&self, device: &Arc<Device>, node: u64, bytes: &Range<u64>) -> bool {
+        let (gaps, latest) = self.gaps(node);
+        let gaps = gaps.into_iter().map(|gap| gap.start.max(bytes.start)..gap.end.min(bytes.end));
+        let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
+        let (is_replaced, (finish, finished)) = (Arc::new(AtomicBool::new(false)), sync_channel(1));
+        let (device, stops) = (device.clone(), is_replaced.clone());
+        let attempt = move || {
+            let wanted = gaps.into_iter().take_while(|_| !stops.load(Relaxed));
+            wanted.for_each(|gap| device.drop_some_pages(node, gap));
+            let _ = finish.send(());
+        };
+        if std::thread::Builder::new().name("drop-pages".into()).spawn(attempt).is_err() {
+            std::thread::sleep(POLL_INTERVAL);
+            return false;
+        }
+        while finished.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            if self.table.lock().reads.iter().any(|read| read.node == node && read.number > latest) {
+                is_replaced.store(true, Relaxed);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The ranges between the node's reads, and the number of the latest read that was considered.
+    fn gaps(&self, node: u64) -> (Vec<Range<u64>>, u64) {
+        let table = self.table.lock();
+        let reads = table.reads.iter().filter(|read| read.node == node);
+        let mut reads = Vec::from_iter(reads.map(|read| read.bytes.clone()));
+        reads.sort_by_key(|read| read.start);
+        let (mut gaps, mut start) = (Vec::new(), 0);
+        for read in reads.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
+            gaps.extend((start < read.start).then_some(start..read.start));
+            start = start.max(read.end);
+        }
+        (gaps, table.latest)
+    }
+}
