@@ -67,7 +67,7 @@ Two checks back this up. In the client, `ChunkIo::write` takes only a `StoredChu
 Storage servers do not check, so a client with write credentials is trusted here, as it is for all other data.
 
 **A lost chunk stays lost.** If an owner cannot read the frozen chunk, its sync fails with `EIO`. If meta finds the last chunk missing, it binds a new chunk without creating it. That part of the file still gives `EIO`, and the rest can be written.
-If a block of that chunk is corrupt on every replica, the copy fails, and the file cannot be written until it is truncated below that block.
+If a block of that chunk is corrupt on every replica, the copy fails, and the chunk cannot be written until that block is overwritten whole or truncated away.
 
 ## When a chunk is freed
 

@@ -216,3 +216,16 @@ def test_a_joiner_keeps_its_own_copy_of_a_lost_block_of_a_log_that_has_grown_mea
         lab.flip_bit(server, data[3 * BLOCK - 64 : 3 * BLOCK])
     lab.each("start", tail)
     expect_only_copy_is_whole(lab, data, tail)
+
+
+def test_a_write_that_replaces_a_lost_block_of_a_frozen_chunk_repairs_the_file(lab):
+    lab.up(cache_mib=0)
+    data = bytearray(os.urandom(10 * BLOCK + 5))
+    write_file(lab.path(0, "file"), data)
+    lab.catena("snapshot", "create", lab.path(0), "old")
+    for server in lab.servers():
+        corrupt(lab, server, data, 5)
+    data[5 * BLOCK : 6 * BLOCK] = block = os.urandom(BLOCK)
+    outcome = attempt(write_file, lab.path(0, "file"), block, 5 * BLOCK)
+    expect(outcome is None, f"the write gives {outcome!r}")
+    expect_contents(lab, data)

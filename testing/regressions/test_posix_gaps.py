@@ -36,7 +36,7 @@ def test_a_deadlock_of_fcntl_locks_is_detected(lab):
     )
 
 
-@known_issue("gaps-beside-a-local-file-system")
+@known_issue("corrupt-frozen-chunk-blocks-writes")
 def test_a_file_can_be_extended_although_a_block_of_its_frozen_last_chunk_is_lost(lab):
     lab.up(mounts=1, cache_mib=0)
     (tree := lab.path(0, "tree")).mkdir()

@@ -75,6 +75,11 @@ impl Error {
         matches!(&self.reason, Reason::Chain(error) if error.refusal() == Some(refusal))
     }
 
+    /// Whether a block is corrupt on every replica.
+    pub(crate) fn is_corrupt(&self) -> bool {
+        matches!(&self.reason, Reason::Chain(error) if matches!(**error, catena_chunk_client::Error::Corrupt { .. }))
+    }
+
     /// Turns `ESTALE` into `EIO`, for calls through a handle, where there is no path to resolve again.
     pub(crate) fn for_open_file(self) -> Self {
         if self.is(meta::Error::Stale) {

@@ -4,6 +4,7 @@
 //! generation, which no other host sees until a commit puts it in the frozen chunk's place. If the owner is lost before
 //! that, the file keeps the frozen chunk, so no write is left half done. Later writes patch the copy.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Patch, Payload};
@@ -19,10 +20,13 @@ use crate::inode::{Guard, Inode};
 use crate::piece::Piece;
 
 impl Core {
-    /// The frozen chunk's bytes, with the send's on top. Fails if the frozen chunk is lost, so that its other bytes
-    /// never turn into zeros.
+    /// The frozen chunk's bytes, with the send's on top. Fails if any of its other bytes are lost, so that they never
+    /// turn into zeros.
     pub(super) fn merge_with_frozen(&self, send: &Send, frozen: StoredChunk) -> Result<Payload> {
-        let (mut copy, stored_bytes) = self.read_frozen(frozen, CHUNK_BYTES)?;
+        let (mut copy, stored_bytes) = match self.read_frozen(frozen, CHUNK_BYTES) {
+            Err(error) if error.is_corrupt() => self.read_frozen_around(frozen, send.bytes.runs())?,
+            outcome => outcome?,
+        };
         send.bytes.view().overlay(0, &mut copy);
         let written_end = send.bytes.runs().last().map_or(0, |run| run.end as usize);
         Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end))))
@@ -63,6 +67,22 @@ impl Core {
     ) -> Result<Placed> {
         let chunk = ChunkId { inode: inode.id, generation: epoch.0, index };
         NewChunk { chunk, epoch, payload, sends }.place(&self.io, &self.writes.hedging)
+    }
+
+    /// Like [`Self::read_frozen`] for the whole chunk, but leaves out the `runs`, which are in order.
+    fn read_frozen_around(&self, frozen: StoredChunk, runs: &[Range<u32>]) -> Result<(Buffer, usize)> {
+        let (mut bytes, mut stored_bytes) = (Buffer::new(CHUNK_BYTES as usize), 0);
+        let starts = [0].into_iter().chain(runs.iter().map(|run| run.end));
+        let ends = runs.iter().map(|run| run.start).chain([CHUNK_BYTES]);
+        for (offset, end) in starts.zip(ends).filter(|(start, end)| start < end) {
+            let piece = Piece { index: frozen.id.index, offset, length: end - offset };
+            let found =
+                self.io.fetch_as_writer(piece, Some(frozen), &mut bytes[offset as usize..end as usize])?;
+            if found > 0 {
+                stored_bytes = offset as usize + found;
+            }
+        }
+        Ok((bytes, stored_bytes))
     }
 
     /// The chunk's first `length` bytes, and how many of them it stores. The rest are zeros.
