@@ -72,7 +72,6 @@ def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab):
     expect(found == old or not has_failed, "the write that failed is in the file after all")
 
 
-@known_issue("hung-drive-blocks-recovery-from-a-power-cut", sometimes=True)
 @pytest.mark.parametrize(
     "hung", ["storage-2", "storage-0"], ids=["lacks the last writes", "has the last writes"]
 )

@@ -8,7 +8,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -32,7 +31,6 @@ def fail_drive(lab, server, drive):
     wait_until(has_failed, "the drive fails")
 
 
-@known_issue("moved-drive-locks-out-its-new-server")
 def test_a_drive_can_be_moved_while_its_old_server_runs(lab):
     lab.up("--flag=manager=--rebuild-after-seconds=600", servers=4, drives=2, mounts=1)
     fail_drive(lab, "storage-0", 1)
@@ -46,7 +44,6 @@ def test_a_drive_can_be_moved_while_its_old_server_runs(lab):
     expect(serves, f"the server does not serve its three drives: {server.output()[-300:]}")
 
 
-@known_issue("drain-waits-for-a-failed-drive")
 def test_draining_a_server_with_a_failed_drive_ends(lab):
     lab.up(servers=4, drives=2, mounts=1)
     fail_drive(lab, "storage-0", 1)
@@ -58,7 +55,6 @@ def test_draining_a_server_with_a_failed_drive_ends(lab):
     assert drain.result().status == 0, drain.output()
 
 
-@known_issue("refused-drive-remove-removes-the-drive")
 def test_a_drive_whose_removal_was_refused_returns_after_its_fault(lab):
     lab.up(mounts=1, cache_mib=0)
     data = os.urandom(CHUNK)
@@ -74,7 +70,6 @@ def test_a_drive_whose_removal_was_refused_returns_after_its_fault(lab):
     expect(found == data, f"after the fault has ended, a read gives {summary(found)}")
 
 
-@known_issue("restore-table-ignores-a-server-with-a-failed-drive")
 def test_the_chain_table_can_be_restored_while_a_drive_has_failed(lab):
     lab.up(drives=2, mounts=1)
     fail_drive(lab, "storage-0", 1)

@@ -32,7 +32,6 @@ def test_writes_end_after_their_head_restarts_during_a_short_partition(lab):
     expect(outcomes == [None, None], f"30 s after the last fault, the writes give {outcomes}")
 
 
-@known_issue("loss-of-one-rack-stalls-five-seconds")
 def test_the_loss_of_one_of_three_racks_stalls_writes_for_three_seconds(lab):
     lab.up("--rack=4", NO_REBUILD, servers=12, mounts=1, cache_mib=0)
     write_file(lab.path(0, "file"), bytes(MIB))

@@ -128,13 +128,18 @@ fn remove(selection: &Selection) -> Result<()> {
     if states.iter().any(|state| !matches!(state, TargetState::Failed | TargetState::Down)) {
         cluster.order(Admin::Drain(drives.clone()))?;
         await_drained(&cluster, &drives);
+    } else if !states.is_empty() {
+        // The manager refuses if the drive may have a last copy, and its server must then go on reopening it.
+        cluster.order(Admin::Forget(drives.clone()))?;
     }
     // The server and the manager each learn of the other's last step with the next heartbeat.
     let bay = retry(|| ask_server(&cluster, &server, &Request::RemoveDrive(number)))?;
     ensure!(bay.is_some() || !states.is_empty(), "there is no {drives}; `catena status --drives` lists them");
-    if !states.is_empty() {
-        retry(|| cluster.order(Admin::Forget(drives.clone())))?;
-    }
+    retry(|| {
+        let targets = find_server(&cluster, &drives.server)?.targets;
+        let is_on_record = targets.iter().any(|it| it.drive_number == number);
+        if is_on_record { cluster.order(Admin::Forget(drives.clone())) } else { Ok(()) }
+    })?;
     let advice =
         bay.map(|bay| format!(" Take {} out of `drives` in that server's configuration.", bay.directory));
     selection.report(

@@ -44,12 +44,8 @@ impl Planner {
                 .members
                 .iter()
                 .filter(|membership| membership.target != id && self.fleet.is_serving(**membership));
-            let is_needed = chain.has_member(id)
-                || chain.has_heir(id)
-                || chain.is_unreconciled(id)
-                || chain.has_former_holder(id);
             let has_enough = chain.unreconciled.is_empty() && others.count() >= usize::from(chain.min_copies);
-            !chain.protects(id) && (!is_needed || has_enough)
+            !chain.protects(id) && (!chain.may_resume_from(id) || has_enough)
         };
         let is_unnoticed =
             |&(other, at): &(TargetId, Moment)| other != id && self.now - at < self.settings.lease * 5;
@@ -173,7 +169,7 @@ impl Planner {
         let mut chains =
             target.usage.chains.iter().filter_map(|&chain| self.table.get(chain)).map(|entry| &entry.record);
         match chains.find(|chain| {
-            chain.holders().any(|membership| membership.target == id)
+            chain.may_resume_from(id)
                 && !chain.members.iter().any(|&membership| self.fleet.is_serving(membership))
                 && !self.uncompared_holders(chain).any(|it| self.fleet.is_up(&self.fleet.targets[&it.target]))
         }) {

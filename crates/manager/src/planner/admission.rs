@@ -116,11 +116,15 @@ impl Planner {
     fn rivals<'a>(&'a self, heartbeat: &'a Heartbeat) -> impl Iterator<Item = &'a Server> {
         let claimed = self.unrecorded(heartbeat).filter_map(|report| self.fleet.targets.get(&report.id));
         let in_use = claimed.filter(|target| self.fleet.is_present(target));
-        let hosts: BTreeSet<ServerId> = in_use.map(|target| target.record.server).collect();
+        let in_use = Vec::from_iter(in_use);
         let holder = self.holder_of(&heartbeat.server).filter(|holder| {
-            let is_gone = holder.record.address == heartbeat.address && hosts.contains(&holder.record.id);
+            let has_its_drive = in_use.iter().any(|target| target.record.server == holder.record.id);
+            let is_gone = holder.record.address == heartbeat.address && has_its_drive;
             holder.record.incarnation != heartbeat.incarnation && !is_gone
         });
+        // A target that has failed never serves again, and its server must register the drive anew to reopen it.
+        let working = in_use.into_iter().filter(|target| target.report.failure.is_none());
+        let hosts = BTreeSet::from_iter(working.map(|target| target.record.server));
         let hosts = hosts.into_iter().map(|id| &self.fleet.servers[&id]);
         hosts.filter(|host| host.record.name != heartbeat.server).chain(holder)
     }

@@ -2,8 +2,9 @@
 //!
 //! An expired lease makes an eviction safe, but the eviction may be needless, because the fault may be the
 //! manager's. So a server's silence counts only while the manager itself was running. When many servers fall
-//! silent together, evictions are postponed. They are not cancelled, because a rack, or most of a small
-//! cluster, can really fail. While no heartbeats arrive at all, no server is declared dead.
+//! silent together, evictions are postponed, unless all are in one failure domain: that costs a chain one member
+//! at most. They are not cancelled, because most of a cluster can really fail. While no heartbeats arrive at all,
+//! no server is declared dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -360,7 +361,9 @@ impl Fleet {
         let silence = |server: &Server| listening_time - server.listening_time_at_heartbeat;
         let living = || self.servers.values().filter(|server| !server.dead);
         let (count, silent) = (living().count(), living().filter(|&server| self.is_silent(server)).count());
-        if silent > (count / 2).min((count / 4).max(3)) {
+        let domains = living().filter(|&server| self.is_silent(server)).map(|server| &server.record.domain);
+        let is_one_domain = silent < count && BTreeSet::from_iter(domains).len() == 1;
+        if silent > (count / 2).min((count / 4).max(3)) && !is_one_domain {
             self.postpone_evictions();
         }
         if silent == count && count > 1 && !has_registrations {

@@ -71,6 +71,8 @@ impl Planner {
             && self.fleet.has_noted(joiner, chain, Note::Ahead)
         {
             self.take_over(chain, joiner.target)
+        } else if let Some(heir) = self.heir_of_hung_member(chain) {
+            self.take_over(chain, heir)
         } else if any(Condition::Intact) {
             let leavers = self.leavers(chain, &members);
             self.remove(chain, &members, &leavers)
@@ -241,6 +243,15 @@ impl Planner {
             let inventory = self.fleet.targets[&target].report.chain_inventory(chain.id);
             (!self.is_proven(chain, target), Reverse(inventory.unwrap_or_default().highest))
         })
+    }
+
+    /// An heir that works, if the only member's drive hangs. Nothing could join from that member.
+    pub(super) fn heir_of_hung_member(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let [member] = chain.members[..] else { return None };
+        let is_hung = self.fleet.is_serving(member) && self.is_stalled(&self.fleet.targets[&member.target]);
+        let heirs =
+            chain.heirs.iter().map(|heir| heir.target).filter(|&heir| is_hung && self.is_usable(heir));
+        heirs.min_by_key(|&heir| !self.is_proven(chain, heir))
     }
 
     /// Makes `successor` the only member, once all members' leases are over. Returns whether a lease is still

@@ -65,10 +65,15 @@ impl TableRebuild {
     /// Takes in a heartbeat that lists its drives' chains. Returns whether it is the first such heartbeat
     /// from that server.
     pub fn hear(&mut self, heartbeat: &Heartbeat) -> bool {
-        if heartbeat.targets.iter().any(|report| report.chains.is_none()) {
+        // The previous release lists no chains for a failed drive, which then counts as missing.
+        let mut heartbeat = heartbeat.clone();
+        let count = heartbeat.targets.len();
+        heartbeat.targets.retain(|report| report.chains.is_some() || report.failure.is_none());
+        if heartbeat.targets.iter().any(|report| report.chains.is_none())
+            || heartbeat.targets.is_empty() && count > 0
+        {
             return false;
         }
-        let mut heartbeat = heartbeat.clone();
         heartbeat.targets.retain(|report| report.lineage.is_none_or(|it| it.lineage_id == self.lineage_id));
         for report in &heartbeat.targets {
             report.chains.iter().flatten().for_each(|chain| self.learn(chain));
@@ -177,12 +182,18 @@ impl TableRebuild {
         for target in self.targets.values_mut().filter(|target| target.server == id) {
             target.incarnation = ABSENT_INCARNATION;
         }
-        for report in &heartbeat.targets {
+        // A server goes on reporting a drive as failed after the drive has moved to another.
+        let has_moved = |report: &TargetReport| {
+            report.failure.is_some() && self.reports().any(|it| it.id == report.id && it.failure.is_none())
+        };
+        for report in Vec::from_iter(heartbeat.targets.iter().filter(|report| !has_moved(report))) {
             let before = self.targets.get(&report.id);
             // Keep the backup's values, so that admission can still detect that the drive is an old copy.
             let unvetted = before.filter(|_| !was_granted);
+            // If the backup does not know the drive either, nothing shows that it has kept its token.
+            let token = if was_granted { report.continuity_token } else { !report.continuity_token };
             let record = TargetRecord {
-                continuity_token: unvetted.map_or(report.continuity_token, |before| before.continuity_token),
+                continuity_token: unvetted.map_or(token, |before| before.continuity_token),
                 commit_sequence: if was_granted {
                     report.commit_sequence
                 } else {

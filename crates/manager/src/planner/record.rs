@@ -274,6 +274,13 @@ impl ChainRecord {
         self.members.iter().chain(&self.heirs).copied()
     }
 
+    /// Whether the target's copy could bring the chain back, by itself or after `catena trust`.
+    pub(super) fn may_resume_from(&self, target: TargetId) -> bool {
+        self.holders().any(|holder| holder.target == target)
+            || self.is_unreconciled(target)
+            || self.has_former_holder(target)
+    }
+
     /// Every target that the record mentions, some of them twice.
     pub(super) fn targets(&self) -> impl Iterator<Item = TargetId> + '_ {
         let memberships =

@@ -263,10 +263,10 @@ impl Planner {
                 self.fleet.host(target.record.id).chains.iter().map(|&id| &self.table[id].record);
             committed.any(|chain| chain.targets().any(|other| other == target.record.id))
         };
-        if let Some(failure) = &target.report.failure {
+        if is_draining && target.usage.chains.is_empty() && !is_in_use() {
+            (TargetState::Drained, target.report.failure.clone())
+        } else if let Some(failure) = &target.report.failure {
             (TargetState::Failed, Some(failure.clone()))
-        } else if is_draining && target.usage.chains.is_empty() && !is_in_use() {
-            (TargetState::Drained, None)
         } else if !self.fleet.is_present(target) {
             (TargetState::Down, Some("its server started without this drive".into()))
         } else if !self.fleet.is_up(target) {

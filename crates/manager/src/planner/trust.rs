@@ -83,6 +83,7 @@ impl Planner {
         !chain.abandoned
             && members().all(|target| self.is_down(target) || self.is_stalled(target))
             && !(members().all(|target| self.is_down(target)) && self.successor(chain).is_some())
+            && self.heir_of_hung_member(chain).is_none()
     }
 
     /// Whether the drive is up and not hung.

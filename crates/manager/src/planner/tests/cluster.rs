@@ -222,6 +222,15 @@ impl Cluster {
         self.nodes[index].heartbeat.targets[usize::from(drive_number)] = self.new_drive(index, drive_number);
     }
 
+    /// Restarts `to` with a drive that `from` goes on reporting.
+    pub fn move_drive(&mut self, from: usize, drive_number: usize, to: usize) {
+        let drive = self.nodes[from].heartbeat.targets[drive_number].clone();
+        self.owners.insert(drive.id, to);
+        let targets = &mut self.nodes[to].heartbeat.targets;
+        targets.push(TargetReport { drive_number: targets.len() as u16, ..drive });
+        self.restart(to);
+    }
+
     /// The leader dies. A commit that it had begun lands or not.
     pub fn fail_over(&mut self, commit_lands: bool) {
         if let Some((_, changes)) = self.in_flight.take().filter(|_| commit_lands) {

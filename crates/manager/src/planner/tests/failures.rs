@@ -6,6 +6,7 @@ use catena_wire::manager::TargetState;
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
+use crate::planner::Settings;
 
 const CHAIN: ChainId = ChainId(0);
 
@@ -268,4 +269,13 @@ fn any_mixture_of_faults_keeps_the_lease_invariant_and_ends_fully_replicated() {
         (0..5).for_each(|index| cluster.restart(index));
         cluster.until_replicated(seconds(120));
     }
+}
+
+#[test]
+fn one_of_three_failure_domains_is_evicted_as_soon_as_one_server_would_be() {
+    let mut cluster = Cluster::empty(Settings { expect_servers: Some(12), ..Settings::default() });
+    (0..12).for_each(|index| _ = cluster.add(&format!("rack-{}", index / 4), 1));
+    cluster.until_replicated(seconds(30));
+    cluster.set(0..4, State::Killed);
+    cluster.until(ms(2500), |cluster| cluster.all_take_writes());
 }

@@ -6,6 +6,7 @@ use catena_wire::manager::{Admin, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
+use crate::planner::Record;
 
 const CHAIN: ChainId = ChainId(0);
 
@@ -250,4 +251,38 @@ fn one_command_brings_every_chain_back_if_a_drive_hangs_after_a_power_cut() {
         trust(&mut cluster);
         cluster.until(seconds(5), |cluster| cluster.all_take_writes());
     }
+}
+
+#[test]
+fn heirs_that_have_lost_nothing_take_over_from_a_member_whose_drive_hangs() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.set([middle, tail], State::Killed);
+    cluster.run(seconds(8));
+    (cluster.nodes[head].mibps, cluster.nodes[head].is_hung) = ([0; 4], true);
+    [middle, tail].into_iter().for_each(|index| cluster.restart(index));
+    cluster.until(seconds(15), |cluster| cluster.all_take_writes() && cluster.memberships(head) == 0);
+}
+
+#[test]
+fn a_former_holder_that_may_have_the_last_copy_cannot_be_forgotten() {
+    let (mut cluster, members) = with_members(3);
+    cluster.set(0..3, State::Killed);
+    members.into_iter().for_each(|index| lose_writes(&mut cluster, index));
+    assert_waits(&mut cluster);
+    cluster.nodes[0].heartbeat.targets[0].failure = Some("its controller hangs".into());
+    cluster.run(seconds(1));
+    assert!(matches!(cluster.order(Admin::Forget, 0, Some(0)), Response::Refused(_)));
+}
+
+#[test]
+fn a_drive_that_the_backup_does_not_know_proves_nothing_after_a_reboot() {
+    let (mut cluster, [head, ..]) = with_members(3);
+    let mut backup = cluster.back_up();
+    backup.retain(|record| !matches!(record, Record::Target(it) if cluster.owner(it.id) == head));
+    reboot(&mut cluster, head);
+    let rebuild = cluster.rebuild(backup);
+    cluster.set((0..3).filter(|&index| index != head), State::Killed);
+    cluster.restore(rebuild);
+    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
+    assert_waits(&mut cluster);
 }

@@ -100,3 +100,31 @@ fn a_chain_with_writes_from_a_version_that_no_drive_remembers_is_compared_before
     assert!(cluster.chains().iter().all(|chain| chain.withholds_reads && cluster.members(chain.id) == [1]));
     cluster.until_replicated(seconds(5));
 }
+
+#[test]
+fn a_server_of_the_previous_release_is_heard_although_it_lists_no_chains_for_a_failed_drive() {
+    let mut cluster = Cluster::of(3);
+    cluster.set([0], State::Paused);
+    let backup = cluster.back_up();
+    let (mut rebuild, mut heartbeat) = (cluster.rebuild(backup), cluster.compose(0));
+    heartbeat.targets[0].failure = Some("dead".into());
+    assert!(!rebuild.hear(&heartbeat));
+    heartbeat.targets[1].chains = Some(Vec::new());
+    assert!(rebuild.hear(&heartbeat));
+    assert_eq!(rebuild.missing(), BTreeSet::new());
+}
+
+#[test]
+fn a_drive_moves_while_its_old_server_runs_and_a_restore_leaves_it_there() {
+    let mut cluster = Cluster::of(4);
+    cluster.nodes[3].heartbeat.targets[1].failure = Some("it was pulled".into());
+    cluster.run(seconds(1));
+    cluster.move_drive(3, 1, 0);
+    cluster.until_replicated(seconds(30));
+    assert!(cluster.holds_lease(0) && cluster.holds_lease(3) && cluster.drives(0).len() == 3);
+    let backup = cluster.back_up();
+    let rebuild = cluster.rebuild(backup);
+    cluster.restore(rebuild);
+    cluster.run(seconds(5));
+    assert!(cluster.holds_lease(0) && cluster.holds_lease(3) && cluster.drives(0).len() == 3);
+}
