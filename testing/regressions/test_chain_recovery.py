@@ -12,7 +12,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     write_file,
@@ -29,7 +28,6 @@ def stage_only_at_the_head(lab, name, data):
     return write, servers
 
 
-@known_issue("chain-with-two-full-drives-never-resumes", sometimes=True)
 def test_a_chain_with_two_full_drives_serves_reads_after_a_power_cut(lab):
     lab.up(cache_mib=0)
     old = os.urandom(CHUNK)

@@ -35,12 +35,24 @@ def starts_with_the_synced_bytes(found):
     return isinstance(found, bytes) and found.startswith(b"synced")
 
 
-@known_issue("dead-writers-file-waits-for-every-chain")
 def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy(lab):
     lab.up()
     write_file(lab.path(0, "closed"), b"synced")
     leave_unsynced_writes(lab.path(0, "file"))
     lab.kill("mount-0", "storage-1", "storage-2")
+    read = in_thread(read_file, lab.path(1, "file"))
+    assert in_thread(read_file, lab.path(1, "closed")).result() == b"synced"
+    found = read.outcome(35)
+    expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
+
+
+@known_issue("dead-writers-file-waits-for-every-chain")
+def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy_that_has_restarted(lab):
+    lab.up()
+    write_file(lab.path(0, "closed"), b"synced")
+    leave_unsynced_writes(lab.path(0, "file"))
+    lab.kill("mount-0", *lab.servers())
+    lab.do("start", "storage-0")
     read = in_thread(read_file, lab.path(1, "file"))
     assert in_thread(read_file, lab.path(1, "closed")).result() == b"synced"
     found = read.outcome(35)
@@ -180,7 +192,6 @@ def test_a_host_works_around_its_own_slow_link_to_one_server(lab):
     expect(outcome is None, f"an overwrite of one chunk gives {outcome!r}")
 
 
-@known_issue("some-partial-faults-stall-without-limit")
 def test_overwrites_go_on_while_three_of_eight_drives_hang(lab):
     lab.up(servers=8, mounts=1)
     hung, files = lab.servers()[:3], {}

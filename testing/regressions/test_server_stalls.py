@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from harness import CHUNK, MIB, PAGE, eventually, expect, in_thread, known_issue, wait_until, write_file
+from harness import CHUNK, MIB, PAGE, eventually, expect, in_thread, wait_until, write_file
 
 NO_REBUILD = "--flag=manager=--rebuild-after-seconds=600"
 

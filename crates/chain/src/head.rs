@@ -33,7 +33,7 @@ enum Decision {
 
 impl Replica {
     pub(crate) fn write(&mut self, step: &mut Step, chain_version: ChainVersion, queued: QueuedWrite) {
-        if let Err(refusal) = self.may_write(step, chain_version) {
+        if let Err(refusal) = self.may_write(step, chain_version, &queued.write) {
             step.refuse(queued.ticket, refusal);
         } else if !is_well_formed(&queued.write, &queued.payload) {
             step.refuse(queued.ticket, Refusal::Invalid);
@@ -50,7 +50,7 @@ impl Replica {
         let mut fencing = BTreeSet::new();
         for queued in std::mem::take(&mut self.queue) {
             let chunk = queued.write.chunk;
-            if let Err(refusal) = self.may_write(step, self.chain.version) {
+            if let Err(refusal) = self.may_write(step, self.chain.version, &queued.write) {
                 step.refuse(queued.ticket, refusal);
             } else if self.chain.is_reordering || fencing.contains(&chunk.inode) || self.must_wait(chunk) {
                 fencing.extend(chunk.is_fence().then_some(chunk.inode));
@@ -70,14 +70,14 @@ impl Replica {
         }
     }
 
-    fn may_write(&mut self, step: &Step, chain_version: ChainVersion) -> Result<(), Refusal> {
+    /// A fence needs no second copy. It carries no data, and its file cannot be read until it is in force.
+    fn may_write(&mut self, step: &Step, chain_version: ChainVersion, write: &Write) -> Result<(), Refusal> {
         self.may_serve(step.now, chain_version)?;
         if !self.is_head() {
             return Err(Refusal::Invalid);
         }
-        if self.chain.members.len() < usize::from(self.chain.min_copies)
-            || !self.chain.unreconciled.is_empty()
-        {
+        let is_short = self.chain.members.len() < usize::from(self.chain.min_copies);
+        if is_short && write.operation != Operation::Fence || !self.chain.unreconciled.is_empty() {
             return Err(Refusal::TooFewCopies);
         }
         if self.is_frozen() {

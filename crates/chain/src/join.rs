@@ -46,6 +46,8 @@ pub(crate) struct Join {
     caught_up: bool,
     /// The joiner has kept a version that is newer than its source's.
     is_ahead: bool,
+    /// An unreconciled replica had no room for a copy. It cannot become a member, but finishes the comparison.
+    lacks_room: bool,
     last_nonce: u64,
     listing: Option<OutstandingRequest>,
     /// Chunks that may differ, and are yet to be fetched.
@@ -93,8 +95,14 @@ impl Join {
         Self { wanted: uncertain.collect(), ..Self::default() }
     }
 
-    pub fn outcome(&self) -> Option<Note> {
-        self.caught_up.then_some(if self.is_ahead { Note::Ahead } else { Note::CaughtUp })
+    pub fn notes(&self) -> &'static [Note] {
+        match (self.is_ahead, self.lacks_room) {
+            _ if !self.caught_up => &[],
+            (false, false) => &[Note::CaughtUp],
+            (true, false) => &[Note::Ahead],
+            (false, true) => &[Note::CaughtUp, Note::Broken],
+            (true, true) => &[Note::Broken],
+        }
     }
 
     pub fn record_message_from(&mut self, member: Member, is_tail: bool) {
@@ -238,8 +246,10 @@ impl Replica {
         if fitted {
             self.pending.remove(&chunk);
         }
-        if self.per_version.join.is_some() {
-            self.per_version.broken |= !fitted;
+        if let Some(join) = &mut self.per_version.join {
+            join.lacks_room |= !fitted;
+            let may_go_on = self.chain.unreconciled.contains(&self.me) && !Bug::FullReplicaAwaited.is_on();
+            self.per_version.broken |= !fitted && !may_go_on;
         } else {
             // An heir may have become the only member meanwhile.
             self.advance(step, chunk);
@@ -258,6 +268,8 @@ impl Replica {
 
     pub(crate) fn hold_for_copy(&mut self, stage: Stage, payload: Payload) {
         let (Some(join), chunk) = (&mut self.per_version.join, stage.chunk) else { return };
+        // The copy that this write needs may never fit.
+        self.per_version.broken |= join.lacks_room;
         if join.held.get(&chunk).is_some_and(|(held, _)| held.state.version >= stage.state.version) {
             return;
         }

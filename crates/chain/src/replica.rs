@@ -166,8 +166,8 @@ impl Replica {
     pub fn notes(&self) -> Vec<ReplicaNote> {
         let per_version = &self.per_version;
         let silent = self.successor().filter(|_| per_version.unanswered_ticks >= SILENT_AFTER_TICKS);
+        let of_join = per_version.join.iter().filter(|_| !per_version.broken).flat_map(Join::notes);
         [
-            per_version.join.as_ref().filter(|_| !per_version.broken).and_then(Join::outcome),
             per_version.blocked_by_heirs.then_some(Note::BlockedByHeirs),
             per_version.broken.then_some(Note::Broken),
             (self.chain.is_paused()
@@ -179,6 +179,7 @@ impl Replica {
         ]
         .into_iter()
         .flatten()
+        .chain(of_join.copied())
         .map(|note| ReplicaNote { chain: self.chain.id, version: self.chain.version, note })
         .collect()
     }

@@ -15,6 +15,7 @@ pub struct Deadline<'a> {
     at: Instant,
     cancelled: &'a dyn Fn() -> bool,
     pub(crate) waits_for_copies: bool,
+    pub(crate) accepts_one_copy: bool,
     pub(crate) relay: Option<&'a dyn Relay>,
 }
 
@@ -28,7 +29,7 @@ impl Default for Deadline<'_> {
 impl<'a> Deadline<'a> {
     /// Ends the call with [`Error::TimedOut`] if it is still waiting at that time.
     pub fn until(at: Instant) -> Self {
-        Self { at, cancelled: &|| false, waits_for_copies: true, relay: None }
+        Self { at, cancelled: &|| false, waits_for_copies: true, accepts_one_copy: false, relay: None }
     }
 
     /// Like [`Self::until`], counted from now.
@@ -45,6 +46,11 @@ impl<'a> Deadline<'a> {
     /// Lets a write fail with `TooFewCopies`, for a caller that can put the data on another chain.
     pub fn without_waiting_for_copies(self) -> Self {
         Self { waits_for_copies: false, ..self }
+    }
+
+    /// Lets a fence go to a chain that has too few copies for any other write. That costs the chain its heirs.
+    pub fn accepting_one_copy(self) -> Self {
+        Self { accepts_one_copy: true, ..self }
     }
 
     /// Lets a write go through `relay` while no member of its chain answers.

@@ -19,7 +19,7 @@ pub enum Error {
     #[error("every copy of chain {0} was lost, and it has been abandoned")]
     Abandoned(ChainId),
     /// The write may or may not have taken effect, and a retry could apply it twice.
-    #[error("too many clients wrote chunk {chunk} during a failover to tell whether this write took effect")]
+    #[error("after a failover, its chain cannot tell whether a write to chunk {chunk} took effect")]
     Indeterminate { chunk: ChunkId },
     #[error("cannot get the chain table: {0}")]
     Manager(catena_wire::Error),

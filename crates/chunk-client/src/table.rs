@@ -43,6 +43,7 @@ pub struct View {
     by_copies: BTreeMap<usize, usize>,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
+    pub full_chains: HashSet<ChainId>,
     pub space: Space,
     pub chains_received: u64,
     revision: u64,
@@ -99,6 +100,7 @@ impl View {
         self.whole |= !page.has_more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
         self.slow = page.slow.into_iter().collect();
+        self.full_chains = page.full_chains.iter().copied().collect();
         self.space = page.space;
         self.failure = None;
     }

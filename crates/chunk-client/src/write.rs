@@ -121,9 +121,11 @@ struct Writing<'a> {
 impl Writing<'_> {
     /// Makes one attempt. `None` means that the write should be retried.
     fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
-        let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
+        let has_enough =
+            chain.members.len() >= usize::from(chain.min_copies) || self.deadline.accepts_one_copy;
+        let Some(head) = chain.head().filter(|_| has_enough) else {
             relay::refresh_chain(self.shared, VolumeId::of(self.change.chunk.inode), chain, self.deadline);
-            return self.refused(Refusal::TooFewCopies).map(|()| None);
+            return self.lacks_copies().map(|()| None);
         };
         let call_outcome = if self.is_relayed(chain) {
             self.send_through_meta(chain, head)
@@ -143,6 +145,18 @@ impl Writing<'_> {
         }
         self.shared.counters.lock().write_retries += 1;
         Ok(None)
+    }
+
+    /// Bytes do not wait for a copy that no drive has room for, because the file's readers would wait with them.
+    fn lacks_copies(&mut self) -> Result<(), Error> {
+        self.refused(Refusal::TooFewCopies)?;
+        let is_full = self.shared.table.view().full_chains.contains(&self.change.chain);
+        if !is_full || self.change.payload.bytes().is_empty() {
+            return Ok(());
+        }
+        let chunk = self.change.chunk;
+        self.refused(Refusal::NoSpace)
+            .map_err(|error| if self.in_doubt { Error::Indeterminate { chunk } } else { error })
     }
 
     /// A refused write's bytes have crossed the link for nothing, so a large one is not soon sent again.

@@ -385,6 +385,17 @@ impl Drive {
         }))
     }
 
+    /// Lets the chain's chunks take a little more space than a full drive has, while `work` runs. It is for a copy without
+    /// which the chain could not even take deletions.
+    pub fn overdrawing<T>(&self, chain: ChainId, work: impl FnOnce() -> T) -> T {
+        self.engine.overdrawing.lock().push(chain);
+        let outcome = work();
+        let mut chains = self.engine.overdrawing.lock();
+        let own = chains.iter().position(|&it| it == chain).expect("it was added above");
+        chains.swap_remove(own);
+        outcome
+    }
+
     /// Sets aside the space for a patch. Even a patch without bytes still needs room in the index.
     pub fn reserve(&self, chain: ChainId, chunk: ChunkId, patch: Patch) -> Result<Reservation> {
         self.engine.health()?;
@@ -393,7 +404,12 @@ impl Drive {
         }
         self.engine.admit_to_index((chain, chunk), patch)?;
         let bytes = max_bytes(patch);
-        self.engine.reserve_space(bytes)?;
+        match self.engine.reserve_space(bytes) {
+            Err(Error::NoSpace) if self.engine.overdrawing.lock().contains(&chain) => {
+                self.engine.overdraw(bytes)?
+            }
+            outcome => outcome?,
+        }
         Ok(Reservation {
             engine: self.engine.clone(),
             key: (chain, chunk),

@@ -9,6 +9,7 @@ use std::mem;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use catena_types::ChainId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
@@ -43,6 +44,8 @@ pub struct Engine {
     pending_inline: Mutex<PendingInline>,
     /// Held while space is allocated in the file system.
     pub growing: Mutex<()>,
+    /// The chain of each call of [`crate::Drive::overdrawing`] that is running.
+    pub overdrawing: Mutex<Vec<ChainId>>,
     pub log_wakeup: Wakeup,
     pub space_wakeup: Wakeup,
     /// Asks the log's background thread for a checkpoint, however few changes are waiting for one.
@@ -92,6 +95,7 @@ impl Engine {
             pending_inline: PendingInline::new(log.change_limit_bytes() / 2).into(),
             log,
             growing: Mutex::default(),
+            overdrawing: Mutex::default(),
             log_wakeup: Wakeup::default(),
             space_wakeup: Wakeup::default(),
             is_checkpoint_wanted: AtomicBool::new(false),

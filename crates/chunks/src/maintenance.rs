@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::runs::{Run, length};
-use crate::disk::slack::{Priority, Usage, slack_bytes};
+use crate::disk::slack::{Priority, Usage, overdraft_bytes, slack_bytes};
 use crate::disk::space::{GRAIN_BYTES, Shortage};
 use crate::disk::unless_full;
 use crate::engine::Engine;
@@ -173,6 +173,21 @@ impl Engine {
         self.space.lock().reserve_space(bytes, true).map_err(|_| Error::NoSpace)
     }
 
+    /// Reserves space that [`Self::reserve_space`] has refused, from the slack.
+    pub fn overdraw(&self, bytes: u64) -> Result<()> {
+        let _growing = self.growing.lock();
+        loop {
+            let Usage { file_system_bytes: size, available_bytes, .. } = self.measure()?;
+            let outcome = self.space.lock().overdraw(bytes);
+            let spare = available_bytes.saturating_sub(slack_bytes(size) - overdraft_bytes(size));
+            match outcome {
+                Ok(()) => return Ok(()),
+                Err(Shortage::Preallocation) if self.grow_within(spare, bytes)? => {}
+                Err(_) => return Err(Error::NoSpace),
+            }
+        }
+    }
+
     fn try_reserve_space(&self, bytes: u64) -> std::result::Result<(), Shortage> {
         let mut space = self.space.lock();
         space.reserve_space(bytes, false)?;
@@ -242,7 +257,11 @@ impl Engine {
 
     /// Allocates up to `bytes` in the file system, and says whether it got any. The caller holds `growing`.
     fn grow(&self, bytes: u64) -> Result<bool> {
-        let grains = self.allocatable_bytes()? / GRAIN_BYTES;
+        self.grow_within(self.allocatable_bytes()?, bytes)
+    }
+
+    fn grow_within(&self, allocatable_bytes: u64, bytes: u64) -> Result<bool> {
+        let grains = allocatable_bytes / GRAIN_BYTES;
         let bytes = bytes.min(STEP_BYTES).min(grains.div_ceil(FILE_SYSTEM_SHARES) * GRAIN_BYTES);
         let Some(run) = (bytes > 0).then(|| self.space.lock().take_hole(bytes)).flatten() else {
             return Ok(false);

@@ -128,10 +128,8 @@ impl Worker<'_> {
     }
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
-        let Job { inode, epoch, .. } = *self.job;
-        let fence = |&chain: &ChainId| {
-            self.on_chain(chain, false, |deadline| self.chunks.fence(chain, inode, epoch, deadline)).map(drop)
-        };
+        let began = Instant::now();
+        let fence = |&chain: &ChainId| self.fence(chain, began);
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
         fenced.map_err(|error| self.classify(&error))?;
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
@@ -141,8 +139,26 @@ impl Worker<'_> {
             Err(Error::Refused { refusal: Refusal::Absent, .. }) => Ok(Layout::default()),
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
-            Err(error) => Err(self.classify(&error)),
+            Err(error) => Err(match self.classify(&error) {
+                JobError::Stalled if self.job.blocks_readers => JobError::Untrimmed,
+                other => other,
+            }),
         }
+    }
+
+    /// Once the job has waited in vain for a second copy, one is enough if readers are waiting too.
+    fn fence(&self, chain: ChainId, began: Instant) -> Result<(), Error> {
+        let Job { inode, epoch, blocks_readers, .. } = *self.job;
+        let is_urgent = || blocks_readers && began.elapsed() >= JOB_TIMEOUT;
+        let attempt = |is_urgent: bool| {
+            self.on_chain(chain, false, |deadline| {
+                let deadline = if is_urgent { deadline.accepting_one_copy() } else { deadline };
+                self.chunks.fence(chain, inode, epoch, deadline).map(drop)
+            })
+        };
+        let was_urgent = is_urgent();
+        attempt(was_urgent)
+            .or_else(|error| if is_urgent() && !was_urgent { attempt(true) } else { Err(error) })
     }
 
     fn copy(&self, chain: ChainId, frozen: ChunkId, length: u32) -> Result<Layout, JobError> {

@@ -317,7 +317,8 @@ pub enum Note {
     /// The only member must commit something to make progress, and asks that the chain's heirs be dropped.
     BlockedByHeirs,
     /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.
-    /// It must leave, and may join again.
+    /// It must leave, and may join again. An unreconciled replica that has no room also notes `CaughtUp` if it has
+    /// compared all its chunks, and has none that is newer.
     Broken,
     /// A request to this neighbour has been unanswered for over a second, and nothing else has arrived from it.
     Silent(TargetId),

@@ -81,6 +81,12 @@ bugs! {
     DroppedHeirForgotten,
     /// So does an old copy, even if no better one is left.
     OldCopyForgotten,
+    /// A chain waits to compare a replica for as long as that has no room for what it lacks.
+    FullReplicaAwaited,
+    /// After an outage, a drive that hangs counts as one that is up.
+    HungHolderAwaited,
+    /// `catena abandon` erases a chain that has a former holder up.
+    FormerHolderAbandoned,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A hung member stays in a chain that has only one other.
@@ -146,6 +152,10 @@ impl Bug {
         Self::DroppedHeirForgotten,
         Self::OldCopyForgotten,
     ];
+
+    /// Those that `catena-sim` must catch in its seeds in which a fault outlasts the outage.
+    pub const FOR_AFTERMATHS: &[Self] =
+        &[Self::FullReplicaAwaited, Self::HungHolderAwaited, Self::FormerHolderAbandoned];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.
     pub const FOR_META_SIMULATION: &[Self] = &[

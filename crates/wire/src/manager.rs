@@ -257,6 +257,9 @@ pub struct Table {
     pub slow: Vec<TargetId>,
     /// The cluster's capacity and free space.
     pub space: Space,
+    /// The chains that have too few members to take writes because their other drives are full. Always the whole list.
+    #[serde(default)]
+    pub full_chains: Box<[ChainId]>,
 }
 
 /// Room for files: the drives' bytes divided by the number of copies.

@@ -13,7 +13,8 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed.
+    /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed. From
+    /// 2000000000 on, drives stay full or hung after an outage, or the operator tries to abandon every chain.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Run just this seed.

@@ -1,7 +1,7 @@
 //! A short campaign, and the proof that the checks can fail.
 
 use catena_sim::exhaustive::{QUICK_SCENES, explore};
-use catena_sim::seeded::{FIRST_OUTAGE_SEED, Path, campaign, run};
+use catena_sim::seeded::{FIRST_AFTERMATH_SEED, FIRST_OUTAGE_SEED, Path, campaign, run};
 
 #[test]
 fn some_hundreds_of_seeds_pass_and_take_every_path() {
@@ -10,6 +10,9 @@ fn some_hundreds_of_seeds_pass_and_take_every_path() {
     let outages = campaign(FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + 400, 2);
     assert_eq!(outages.failures, []);
     sum.coverage.merge(&outages.coverage);
+    let aftermaths = campaign(FIRST_AFTERMATH_SEED..FIRST_AFTERMATH_SEED + 200, 2);
+    assert_eq!(aftermaths.failures, []);
+    sum.coverage.merge(&aftermaths.coverage);
     let untaken: Vec<_> = Path::ALL.iter().filter(|&&path| sum.coverage.count(path) == 0).collect();
     assert!(untaken.is_empty(), "never reached: {untaken:?}");
 }
@@ -50,7 +53,11 @@ mod planted {
             .iter()
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
         {
-            let first = if Bug::FOR_OUTAGES.contains(&bug) { FIRST_OUTAGE_SEED } else { 0 };
+            let first = match bug {
+                _ if Bug::FOR_OUTAGES.contains(&bug) => FIRST_OUTAGE_SEED,
+                _ if Bug::FOR_AFTERMATHS.contains(&bug) => FIRST_AFTERMATH_SEED,
+                _ => 0,
+            };
             let caught =
                 with(bug, || (first..first + 10_000).find_map(|seed| Some((seed, run(seed, false).err()?))));
             let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));

@@ -212,6 +212,21 @@ fn a_fence_waits_for_earlier_writes_and_refuses_later_ones() {
 }
 
 #[test]
+fn the_only_member_takes_a_fence_once_it_has_no_heirs() {
+    let mut rig = chain_holding("old");
+    let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
+    let chunk = ChunkId::fence_of(CHUNK.inode);
+    let fence = Write { request, chunk, epoch: Epoch(2), floor, operation: Operation::Fence };
+    rig.publish(&[0], None, &[1, 2]);
+    let early = rig.submit_write(fence, "");
+    assert_eq!(rig.answer(early), Some(Refused(Refusal::Unavailable)));
+    assert_eq!(rig.notes(0), [Note::BlockedByHeirs]);
+    rig.publish(&[0], None, &[]);
+    let [_, retry] = [(); 2].map(|()| rig.submit_write(fence, ""));
+    assert_eq!(rig.answer(retry), Some(Written));
+}
+
+#[test]
 fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
     let mut rig = chain_holding("old");
     rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });

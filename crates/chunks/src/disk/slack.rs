@@ -21,6 +21,11 @@ pub fn slack_bytes(size: u64) -> u64 {
     (size / 64).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES).min(size / 4)
 }
 
+/// How much of the slack chunk data may take after all, for [`Drive::overdrawing`](crate::Drive::overdrawing).
+pub fn overdraft_bytes(size: u64) -> u64 {
+    slack_bytes(size) / 8
+}
+
 /// Kinds of change, in the order in which a filling drive refuses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {

@@ -8,7 +8,7 @@
 
 use super::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use super::runs::{Pool, Run, interior, length};
-use super::slack::{Priority, Usage, slack_bytes};
+use super::slack::{Priority, Usage, overdraft_bytes, slack_bytes};
 
 /// Space is taken from the file system and given back in multiples of this.
 pub const GRAIN_BYTES: u64 = 1 << 20;
@@ -110,7 +110,16 @@ impl Space {
 
     /// Reserves preallocated bytes. Unless `may_scatter`, a long write counts only the bytes in long runs.
     pub fn reserve_space(&mut self, bytes: u64, may_scatter: bool) -> Result<(), Shortage> {
-        if self.taken() + bytes > self.capacity {
+        self.reserve_within(self.capacity, bytes, may_scatter)
+    }
+
+    /// Like [`Self::reserve_space`], but may go a little beyond the capacity.
+    pub fn overdraw(&mut self, bytes: u64) -> Result<(), Shortage> {
+        self.reserve_within(self.capacity.saturating_add(overdraft_bytes(self.capacity)), bytes, true)
+    }
+
+    fn reserve_within(&mut self, limit: u64, bytes: u64, may_scatter: bool) -> Result<(), Shortage> {
+        if self.taken() + bytes > limit {
             return Err(Shortage::Capacity);
         }
         let long = bytes >= LONG_RUN_BYTES;

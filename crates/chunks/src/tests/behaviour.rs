@@ -110,6 +110,19 @@ fn a_full_drive_refuses_bytes_but_still_truncates_and_deletes() {
     assert_eq!(drive.failure(), None);
 }
 
+#[test]
+fn a_full_drive_can_be_overdrawn_a_little_and_for_one_chain() {
+    let directory = scratch();
+    let drive = open_with_capacity(directory.path(), 2 * CHUNK_BYTES);
+    (0..2).for_each(|index| write(&drive, index, index + 1, Patch::replace(CHUNK_BYTES)).unwrap());
+    let install = |length| drive.install(CHAIN, chunk(2), Some((state(3, length), &payload(3, 0, length))));
+    assert_eq!(drive.overdrawing(ChainId(CHAIN.0 + 1), || install(100)), Err(Error::NoSpace));
+    assert_eq!(drive.overdrawing(CHAIN, || install(CHUNK_BYTES)), Err(Error::NoSpace));
+    assert_eq!(drive.overdrawing(CHAIN, || install(100)), Ok(()));
+    assert_eq!(write(&drive, 3, 4, Patch::replace(1)), Err(Error::NoSpace));
+    write(&drive, 0, 5, Patch::EMPTY).unwrap();
+}
+
 /// Makes writes without bytes until the drive refuses one, or they have taken several times its capacity.
 fn fill_index(drive: &Drive, first: u64, patch: Patch) -> Result<()> {
     let request = catena_types::RequestId { client: catena_types::ClientId(u64::MAX), sequence: u64::MAX };

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{Admin, Drives, Response};
 
@@ -79,7 +80,11 @@ impl Planner {
             let server = &self.fleet.host(holder.target).record.name;
             return Err(format!("chain {id} is not lost: {server} holds it, and is not known to be down"));
         }
-        match self.last_resorts(chain, Trusted::Holders).first() {
+        match self
+            .last_resorts(chain, Trusted::Holders)
+            .first()
+            .filter(|_| !Bug::FormerHolderAbandoned.is_on())
+        {
             Some(&copy) => {
                 Err(format!("chain {id} is not lost: {} has a copy; see `catena trust`", self.drive_of(copy)))
             }
@@ -89,8 +94,12 @@ impl Planner {
 
     /// Whether the drive is hung. Only so many drives get a verdict at a time, so a long stall counts too.
     pub(super) fn is_stalled(&self, target: &Target) -> bool {
-        self.suspects.verdict_on(target) == Some(Verdict::Stalled)
-            || Duration::from_micros(target.report.stalled_us) > self.settings.lease * 5
+        (self.has_hung_for_long(target) || self.suspects.verdict_on(target) == Some(Verdict::Stalled))
+            && !Bug::HungHolderAwaited.is_on()
+    }
+
+    pub(super) fn has_hung_for_long(&self, target: &Target) -> bool {
+        Duration::from_micros(target.report.stalled_us) > self.settings.lease * 5
     }
 
     pub(super) fn is_down(&self, target: &Target) -> bool {

@@ -60,7 +60,12 @@ impl Planner {
             && chain.members.iter().all(|&membership| self.fleet.is_serving(membership));
         if let Some((membership, stage)) = chain.joiner {
             if self.fleet.has_noted(membership, chain, Note::Broken) {
-                self.table[chain.id].barred = Some((membership.target, self.now + BROKEN_JOINER_BACKOFF));
+                let barred = &mut self.table[chain.id].barred;
+                barred.retain(|_, until| self.now < *until);
+                barred.insert(membership.target, self.now + BROKEN_JOINER_BACKOFF);
+                if is_steady && !outcome.changed && self.fleet.has_noted(membership, chain, Note::CaughtUp) {
+                    self.count_comparison_without_room(chain, membership.target);
+                }
             }
             if self.must_drop(chain, membership) {
                 chain.joiner = None;
@@ -124,7 +129,6 @@ impl Planner {
     /// chain that has unreconciled replicas waits for those.
     pub(super) fn is_acceptable_joiner(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
-        let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
         let is_partitioned = |membership: &Membership| {
             self.suspects.are_partitioned(server, self.fleet.targets[&membership.target].record.server)
         };
@@ -141,8 +145,13 @@ impl Planner {
             && !self.is_full_and_replaceable(chain, target)
             && !self.fleet.servers[&server].is_stopping
             && !chain.protects(target.record.id)
-            && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
+            && !self.is_barred(chain, target.record.id)
             && !chain.members.iter().any(is_partitioned)
+    }
+
+    pub(super) fn is_barred(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        let until = self.table.get(chain.id).and_then(|entry| entry.barred.get(&target));
+        until.is_some_and(|&until| self.now < until)
     }
 
     pub(super) fn is_eligible(&self, target: &Target) -> bool {

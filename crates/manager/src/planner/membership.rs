@@ -272,6 +272,7 @@ impl Planner {
             }
             chain.members = vec![self.fleet.membership(successor)];
             chain.joiner = None;
+            chain.forget_comparisons();
             record_departures(chain, &members, !Bug::RecentCopyTrusted.is_on());
             chain.is_suspect = is_suspect;
         }

@@ -14,6 +14,9 @@
 //! - Until then the chain is *unproven* (`is_suspect`), since any number of drives can lose the same writes. It serves
 //!   nothing and takes no spare until every holder and former holder has joined, or has been forgotten or replaced. If
 //!   that leaves one member, or if a holder does not return, it waits for `catena trust`.
+//!
+//! A replica that has nothing newer counts as compared even if it has no room for what it lacks, so that a chain on full
+//! drives serves reads.
 
 use catena_types::TargetId;
 use catena_types::sabotage::Bug;
@@ -66,6 +69,14 @@ impl Planner {
         chain.may_have_lost_writes |= chain.is_suspect && chain.members.len() == 1 && are_all_old;
     }
 
+    /// Like [`Self::count_comparison`], for a joiner that had no room for what it lacks. The chain stops waiting for it.
+    pub(super) fn count_comparison_without_room(&self, chain: &mut ChainRecord, joiner: TargetId) {
+        if chain.is_unreconciled(joiner) && !chain.has_absentee(joiner) {
+            self.count_comparison(chain, joiner);
+            chain.add_compared(joiner);
+        }
+    }
+
     /// Makes the former holders unreconciled replicas.
     pub(super) fn await_former_holders(&self, chain: &mut ChainRecord) {
         for target in Vec::from_iter(chain.former_holders()) {
@@ -112,13 +123,16 @@ impl Planner {
         unreconciled.retain(|&membership| {
             let is_gone = self.fleet.is_old_copy(membership) && !needs_old_copies
                 || self.fleet.is_retired(&self.fleet.targets[&membership.target]);
-            !is_gone && !chain.has_member(membership.target)
+            let is_compared = chain.compared().any(|target| target == membership.target);
+            !is_gone && !is_compared && !chain.has_member(membership.target)
         });
         chain.unreconciled = unreconciled;
         let has_waited = self.has_waited_for_reconciliation(chain);
         let can_ask = chain.unreconciled.iter().any(|membership| {
             let replica = &self.fleet.targets[&membership.target];
-            if has_waited {
+            if replica.refuses_writes_to(chain.id) && self.is_barred(chain, membership.target) {
+                false
+            } else if has_waited {
                 self.can_join(chain, replica) && !self.is_stalled(replica)
             } else {
                 self.may_reconcile(chain, membership.target)
@@ -140,7 +154,8 @@ impl Planner {
             chain.heirs.clear();
         }
         // An operator who set `min_copies` to 1 has chosen to trust a single drive.
-        chain.is_suspect &= !chain.unreconciled.is_empty() || chain.members.len() < 2 && chain.min_copies > 1;
+        let agreeing = chain.members.len() + chain.compared().filter(|&it| !chain.has_member(it)).count();
+        chain.is_suspect &= !chain.unreconciled.is_empty() || agreeing < 2 && chain.min_copies > 1;
         chain.withholds_reads = chain.is_suspect || !chain.unreconciled.is_empty() && can_ask;
     }
 

@@ -203,7 +203,7 @@ pub struct Absentee {
     /// The newest version that the members held when the chain resumed.
     pub resumed_at: Version,
     /// It was a holder until the outage, so even a version that it has only staged may have been
-    /// acknowledged.
+    /// acknowledged. For a former holder: it has not been [compared](ChainRecord::compared) with the members.
     pub was_holder: bool,
     pub stage: AbsenteeStage,
 }
@@ -305,6 +305,29 @@ impl ChainRecord {
             let stage = AbsenteeStage::Away;
             self.absentees.push(Absentee { target, resumed_at: NOT_RESUMED, was_holder: true, stage });
         }
+    }
+
+    /// The former holders that are known to have nothing that the members lack, but had no room to become members.
+    pub(super) fn compared(&self) -> impl Iterator<Item = TargetId> + '_ {
+        self.absentees.iter().filter(|it| it.is_former_holder() && !it.was_holder).map(|it| it.target)
+    }
+
+    /// Whether the chain takes no writes only because its other copies had no room to catch up, and has no spare.
+    pub(super) fn waits_for_room(&self) -> bool {
+        let is_wanted = |target| self.joiner.is_none_or(|(joiner, _)| joiner.target == target);
+        !self.has_enough_to_write() && self.unreconciled.is_empty() && self.compared().any(is_wanted)
+    }
+
+    pub(super) fn add_compared(&mut self, target: TargetId) {
+        self.heirs.retain(|heir| heir.target != target);
+        self.add_former_holder(target);
+        let entries = self.absentees.iter_mut().filter(|it| it.is_former_holder() && it.target == target);
+        entries.for_each(|it| it.was_holder = false);
+    }
+
+    /// Call it when a replica takes the chain over, since it may lack what the members had.
+    pub(super) fn forget_comparisons(&mut self) {
+        self.absentees.iter_mut().filter(|it| it.is_former_holder()).for_each(|it| it.was_holder = true);
     }
 
     /// Forgets the former holders that are members again, and all of them if the chain takes writes.

@@ -21,6 +21,7 @@ const CHAINS_PER_PAGE: usize = 4096;
 pub(super) struct Overview {
     avoid: Vec<TargetId>,
     slow: Vec<TargetId>,
+    full_chains: Box<[ChainId]>,
     space: Space,
     /// The most chains that each kind of work has had left since it began.
     peaks: BTreeMap<ActivityKind, u32>,
@@ -51,6 +52,7 @@ impl Planner {
             avoid: self.overview.avoid.clone(),
             slow: self.overview.slow.clone(),
             space: self.overview.space,
+            full_chains: self.overview.full_chains.clone(),
         }
     }
 
@@ -108,6 +110,11 @@ impl Planner {
         });
         self.overview.avoid = avoid.map(|target| target.record.id).collect();
         self.overview.space = self.space();
+        let is_full = |&id: &ChainId| {
+            let mut copies = self.table[id].record.compared().map(|target| &self.fleet.targets[&target]);
+            copies.all(|target| target.refuses_writes_to(id))
+        };
+        self.overview.full_chains = self.table.waiting_for_room.iter().copied().filter(is_full).collect();
     }
 
     pub(super) fn update_progress(&mut self) {

@@ -13,6 +13,8 @@ pub(super) struct Table {
     entries: Vec<Entry>,
     by_revision: BTreeMap<u64, (ChainId, PackedChain)>,
     pub abandoned: BTreeSet<ChainId>,
+    /// See [`ChainRecord::waits_for_room`].
+    pub waiting_for_room: BTreeSet<ChainId>,
 }
 
 #[derive(Clone, Debug)]
@@ -22,8 +24,8 @@ pub(super) struct Entry {
     pub short_since: Option<Moment>,
     /// Since when, in this term, the chain has had unreconciled replicas.
     pub reconciling_since: Option<Moment>,
-    /// A joiner that gave up, and when it may try again.
-    pub barred: Option<(TargetId, Moment)>,
+    /// The joiners that have given up lately, and when each may try again.
+    pub barred: BTreeMap<TargetId, Moment>,
 }
 
 impl Table {
@@ -62,6 +64,8 @@ impl Table {
         let is_reconciling = !record.unreconciled.is_empty();
         self.by_revision.insert(record.revision, (record.id, PackedChain::new(&record.chain())));
         self.abandoned.extend(record.abandoned.then_some(record.id));
+        self.waiting_for_room.remove(&record.id);
+        self.waiting_for_room.extend(record.waits_for_room().then_some(record.id));
         if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
             assert!(record.version > entry.record.version, "versions rise: {record:?}");
             self.by_revision.remove(&entry.record.revision);
@@ -71,7 +75,7 @@ impl Table {
         } else {
             assert_eq!(record.id.0 as usize, self.entries.len(), "chains are numbered without gaps");
             let (short_since, reconciling_since) = (is_short.then_some(now), is_reconciling.then_some(now));
-            self.entries.push(Entry { record, short_since, reconciling_since, barred: None });
+            self.entries.push(Entry { record, short_since, reconciling_since, barred: BTreeMap::new() });
         }
     }
 }

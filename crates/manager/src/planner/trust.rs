@@ -113,7 +113,7 @@ impl Planner {
                     || self.is_stalled(drive)
                     || chain.has_member(survivor)
                         && !chain.has_member(target)
-                        && !self.is_acceptable_joiner(chain, drive))
+                        && (!self.is_acceptable_joiner(chain, drive) || drive.refuses_writes_to(chain.id)))
         };
         let copies = chain.holders().chain(chain.unreconciled.iter().copied());
         let awaited = BTreeSet::from_iter(copies.map(|membership| membership.target).filter(is_awaited));

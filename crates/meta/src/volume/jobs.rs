@@ -23,6 +23,8 @@ pub struct Job {
     pub epoch: Epoch,
     /// The job must not patch a chunk of a lower generation.
     pub frozen_below: u64,
+    /// The file cannot be read until this job has fenced it, and can be from then on.
+    pub blocks_readers: bool,
     pub work: Work,
 }
 
@@ -45,6 +47,8 @@ pub enum Work {
 pub enum JobError {
     /// A chain did not answer in time, or none was available. The job is worth trying again.
     Stalled,
+    /// A repair that blocks readers has fenced all its chains, and then stalled in its trim.
+    Untrimmed,
     /// A drive of one of the chains is full.
     NoSpace,
     /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
@@ -124,6 +128,10 @@ impl Volume {
                 if self.tree.frozen_boundary(inode).is_some() {
                     self.add_taint(inode, Taint::DirtyTail);
                 }
+            }
+            (Running::Repair, Err(JobError::Untrimmed)) => {
+                self.change(Change::WriteEpoch { inode, write_epoch: None });
+                self.add_taint(inode, Taint::DirtyTail);
             }
             (Running::Repair, Err(_)) => {}
             (Running::Copy { .. }, Ok(copy)) => {
@@ -228,7 +236,10 @@ impl Volume {
     }
 
     fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
-        let job = Job { inode, epoch, frozen_below: self.tree.frozen_below(inode), work };
+        // Only its trim shows whether a proposal's chunk exists.
+        let blocks_readers =
+            self.tree.taint(inode) == Taint::Suspect && !self.tree.proposals.contains_key(&inode);
+        let job = Job { inode, epoch, frozen_below: self.tree.frozen_below(inode), blocks_readers, work };
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
         // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
@@ -261,7 +272,7 @@ impl Volume {
 
 fn reported(error: JobError) -> Option<Error> {
     match error {
-        JobError::Stalled => None,
+        JobError::Stalled | JobError::Untrimmed => None,
         JobError::NoSpace => Some(Error::NoSpace),
         JobError::Damaged => Some(Error::Damaged),
     }

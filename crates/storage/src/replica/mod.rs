@@ -289,10 +289,14 @@ impl ReplicaHandle {
                     handle.target.drive.abort(handle.id, chunk, version).map(|()| Event::Aborted { chunk })
                 })
             }
-            Action::Install { chunk, state, scope, payload } => self
-                .queue_disk_work(Class::Repair, move |handle: &Self| {
-                    handle.install(chunk, state, &scope, &payload)
-                }),
+            Action::Install { chunk, state, scope, payload } => {
+                self.queue_disk_work(Class::Repair, move |handle: &Self| {
+                    let install = || handle.install(chunk, state, &scope, &payload);
+                    // What it lacks is the writes that were in flight when the chain went down, so not much.
+                    let is_awaited = handle.chain().unreconciled.contains(&handle.target.id);
+                    if is_awaited { handle.target.drive.overdrawing(handle.id, install) } else { install() }
+                })
+            }
         }
         None
     }
@@ -375,7 +379,10 @@ impl ReplicaHandle {
         };
         meter.count(|counters| counters.copied_bytes += payload.bytes().len() as u64);
         match outcome {
-            Err(Error::NoSpace) => Ok(Event::Installed { chunk, fitted: false }),
+            Err(Error::NoSpace) => {
+                self.target.refused_chains.lock().insert(self.id);
+                Ok(Event::Installed { chunk, fitted: false })
+            }
             outcome => outcome.map(|()| Event::Installed { chunk, fitted: true }),
         }
     }

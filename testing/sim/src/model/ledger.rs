@@ -72,7 +72,16 @@ impl Ledger {
 
     pub(super) fn record_commit(&mut self, place: Place, copy: &Arc<Copy>) -> Result<(), String> {
         let line = self.lines.entry(place).or_default();
-        if line.last().is_some_and(|newest| newest.state.version >= copy.state.version) {
+        let at = line.partition_point(|it| it.state.version < copy.state.version);
+        let is_superseded = line.get(at).is_some_and(|next| next.state.version > copy.state.version);
+        if is_superseded
+            && line[at..].iter().all(|it| self.written_off.contains(&(place.0, it.state.version)))
+        {
+            // Every holder has lost what came later, and with it all that showed this version to have been dropped.
+            self.written_off.insert((place.0, copy.state.version));
+            line.insert(at, copy.clone());
+        }
+        if at < line.len() {
             return self.check_committed(place, copy);
         }
         let request = |copy: &Copy| copy.state.writers.last().map(|writer| writer.request);

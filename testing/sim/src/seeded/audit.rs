@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use catena_manager::planner::{Key, Record};
 use catena_types::heartbeat::Note;
-use catena_types::{Chain, ChainId, JoinStage, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, JoinStage, TargetId};
 
 use super::Cluster;
 use super::coverage::{Coverage, Path};
@@ -21,12 +21,14 @@ const MAX_PARTIAL_STALL: Duration = Duration::from_secs(6);
 pub struct Destruction {
     targets: BTreeMap<TargetId, Destroyed>,
     /// Chains that may have no copy left.
-    endangered: BTreeSet<ChainId>,
+    pub endangered: BTreeSet<ChainId>,
     /// Copies that the manager may not recognise. They may lack writes for as long as their chain has unreconciled
     /// replicas, unless they serve.
     pub rolled_back: BTreeSet<TargetId>,
     /// The chains that the operator has trusted after an outage.
     pub trusted: BTreeSet<ChainId>,
+    /// For each of those that a copy took over from a member, the member's last chain version.
+    pub deposed_in: BTreeMap<ChainId, ChainVersion>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +67,7 @@ impl Cluster {
         }
     }
 
-    fn target(&self, id: TargetId) -> Option<&Target> {
+    pub(super) fn target(&self, id: TargetId) -> Option<&Target> {
         self.servers.iter().flat_map(|server| &server.bays).find(|bay| bay.id() == id).map(|bay| &bay.target)
     }
 
@@ -90,7 +92,7 @@ impl Cluster {
     pub(super) fn is_lost(&self, chain: &Chain) -> bool {
         let has_hope = !self.destruction.rolled_back.is_empty() && !chain.unreconciled.is_empty()
             || self.world.scenario.outage.is_some();
-        self.holders(chain.id).next().is_none() && !has_hope
+        self.holders(chain.id).next().is_none() && !has_hope || chain.abandoned
     }
 
     pub(super) fn may_roll_back(&mut self, target: TargetId) -> bool {
@@ -205,6 +207,7 @@ impl Cluster {
                     self.write_off_unacknowledged(&record, successor.target);
                 }
                 self.world.trace(format_args!("CHAIN {after:?}"));
+                self.world.coverage.add(Path::Abandoned, after.abandoned && !before.abandoned);
                 self.check_durability(after.id)?;
                 self.check_leases(&after)?;
                 if self.is_lost(&after) && !self.destruction.endangered.contains(&after.id) {

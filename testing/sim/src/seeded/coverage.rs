@@ -90,6 +90,9 @@ paths! {
     FormerHolderTrusted "chains taken over by a dropped heir or an old copy, at the operator's word",
     ServerForgotten "orders to forget a server",
     Trusted "orders to trust unproven chains after an outage",
+    ServedBesideFull "outages after which the chains served reads although drives stayed full",
+    ServedBesideHung "outages after which the chains served reads although a drive stayed hung",
+    Abandoned "chains abandoned",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

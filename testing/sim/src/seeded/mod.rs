@@ -13,8 +13,10 @@
 //! - the failure of just one node makes the managers trade places;
 //! - after the storm, some chain is not fully replicated, some operation does not finish, or some copies differ.
 //!
-//! `outages` adds seeds in which several drives of a chain lose data.
+//! `outages` adds seeds in which several drives of a chain lose data, and `aftermaths` seeds in which a fault outlasts
+//! such an outage.
 
+mod aftermaths;
 mod audit;
 mod campaign;
 mod check_ins;
@@ -41,6 +43,7 @@ use catena_chain::Event;
 use catena_types::ChainId;
 use xxhash_rust::xxh3::Xxh3Default;
 
+pub use self::aftermaths::FIRST_AFTERMATH_SEED;
 use self::audit::Destruction;
 pub use self::campaign::{Campaign, campaign, current_seed};
 use self::client::{Client, File};
@@ -123,6 +126,8 @@ struct Cluster {
     destruction: Destruction,
     /// One server can still go for good, and leave enough for every chain to be fully replicated.
     has_spare_server: bool,
+    /// The drives, by server and bay, that stay full or hung until every chain serves reads.
+    afflicted: Vec<(usize, usize)>,
     storm_end: Duration,
     has_recovered: bool,
 }
@@ -140,6 +145,7 @@ impl Cluster {
             files: Vec::new(),
             destruction: Destruction::default(),
             has_spare_server: scenario.servers > usize::from(scenario.settings.copies),
+            afflicted: Vec::new(),
             storm_end: Duration::ZERO,
             has_recovered: false,
             world,
@@ -160,7 +166,9 @@ impl Cluster {
             Happening::Cure(cure) => self.cure(cure),
             Happening::Audit => self.audit()?,
         }
+        self.afflict();
         while let Some(chain) = self.servers.iter_mut().find_map(|server| server.changed.pop()) {
+            self.write_off_late_commits(chain);
             self.check_durability(chain)?;
         }
         Ok(())
@@ -229,7 +237,7 @@ impl Cluster {
                 } else {
                     self.trust_last_survivors()
                 }
-                self.obstacle_to_recovery()
+                self.follow_aftermath().or_else(|| self.obstacle_to_recovery())
             }
         };
         self.has_recovered = obstacle.is_none();

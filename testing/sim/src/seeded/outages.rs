@@ -31,12 +31,17 @@ pub enum Outage {
     LostServer,
     /// Two members of a chain go down, and the third is destroyed a few seconds later.
     LastMemberDestroyed,
+    /// The power fails, and every drive keeps its writes.
+    PowerCut,
+    /// Every drive is destroyed at once.
+    AllDestroyed,
 }
 
 /// The stages of an [`Outage`].
 #[derive(Clone, Copy, Debug)]
 pub enum OutageStep {
     Begin,
+    CutPower,
     RollBack { first: usize, servers: usize },
     Destroy { server: usize, bay: usize },
 }
@@ -46,6 +51,7 @@ impl Cluster {
         self.world.trace(format_args!("FAULT {step:?}"));
         match step {
             OutageStep::Begin => self.begin_outage(),
+            OutageStep::CutPower => self.lose_power(),
             OutageStep::RollBack { first, servers } => self.roll_back(first, servers),
             OutageStep::Destroy { server, bay } => {
                 self.destroy(self.servers[server].bays[bay].id());
@@ -60,7 +66,10 @@ impl Cluster {
         let chain = self.chain(self.files[0].chain).expect("the file's chain exists");
         let Some(member) = chain.members.get(self.world.dice.below(chain.members.len())) else { return };
         let (server, bay) = self.place_of(member.target);
+        self.begin_aftermath(&chain, member.target);
         match self.world.scenario.outage.expect("the scenario has an outage") {
+            Outage::PowerCut => self.then(Duration::from_millis(300), OutageStep::CutPower),
+            Outage::AllDestroyed => self.destroy_all_drives(),
             Outage::LostWrites { servers } => {
                 for Bay { target, backup, .. } in self.servers.iter_mut().flat_map(|it| &mut it.bays) {
                     *backup = Some(target.drive.clone());
@@ -90,7 +99,7 @@ impl Cluster {
         self.world.schedule(after, Happening::Cure(Cure::Outage(step)));
     }
 
-    fn place_of(&self, target: TargetId) -> (usize, usize) {
+    pub(super) fn place_of(&self, target: TargetId) -> (usize, usize) {
         let mut servers = self.servers.iter().enumerate();
         let place =
             servers.find_map(|(at, it)| Some((at, it.bays.iter().position(|bay| bay.id() == target)?)));
@@ -149,6 +158,7 @@ impl Cluster {
         if !is_trusted && !before.is_suspect {
             return;
         }
+        self.destruction.deposed_in.extend(is_trusted.then_some((chain, before.version)));
         let mut bays = self.servers.iter().flat_map(|server| &server.bays);
         let Some(drive) = bays.find(|bay| bay.id() == successor).map(|bay| &bay.target.drive) else { return };
         let seen = &self.world.seen;
@@ -167,7 +177,7 @@ impl Cluster {
     }
 
     /// Their history is checked only up to here.
-    fn give_up_files(&mut self, chain: ChainId) {
+    pub(super) fn give_up_files(&mut self, chain: ChainId) {
         self.files.iter_mut().filter(|file| file.chain == chain).for_each(|file| file.is_lost = true);
     }
 

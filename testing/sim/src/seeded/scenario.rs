@@ -6,6 +6,7 @@ use std::time::Duration;
 use catena_chain::Limits;
 use catena_manager::planner::Settings;
 
+use super::aftermaths::Aftermath;
 use super::dice::Dice;
 use super::faults::Fault;
 use super::history::MAX_CHUNKS;
@@ -56,6 +57,7 @@ pub struct Scenario {
     /// That one failure is a partial one, and lasts.
     pub lasting: Option<Lasting>,
     pub outage: Option<Outage>,
+    pub aftermath: Option<Aftermath>,
     /// The operator forgets a server that never returns, and does not only trust the others.
     pub forgets: bool,
 }
@@ -95,6 +97,22 @@ impl Scenario {
             forgets: dice.percent(50),
             ..storm
         }
+    }
+
+    pub fn draw_aftermath(dice: &mut Dice) -> Self {
+        let (outage, aftermath) = dice.pick(&[
+            (Outage::PowerCut, Aftermath::FullDrives),
+            (Outage::PowerCut, Aftermath::HungDrive),
+            (Outage::LostWrites { servers: 2 }, Aftermath::FullDrives),
+            (Outage::LastMemberDestroyed, Aftermath::Abandon),
+            (Outage::AllDestroyed, Aftermath::Abandon),
+        ]);
+        let mut scenario = Self::draw_outage(dice);
+        if aftermath == Aftermath::FullDrives {
+            // Their end would make room.
+            scenario.faults.retain(|&fault| fault != Fault::FullDrive);
+        }
+        Self { outage: Some(outage), aftermath: Some(aftermath), ..scenario }
     }
 
     /// Every other drive survives, and is waited for.
@@ -214,6 +232,7 @@ impl Scenario {
             has_one_fault: false,
             lasting: None,
             outage: None,
+            aftermath: None,
             forgets: false,
         }
     }

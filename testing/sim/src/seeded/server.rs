@@ -371,8 +371,13 @@ impl Server {
                         Err(_) => {}
                     }
                     if let Ok(Answer::Served(version, _) | Answer::Written(version)) = reply {
+                        // Like a write that was only read, a fence on one copy goes if the operator trusts another.
+                        let is_alone = target.replicas[&chain].chain().members.len() == 1;
+                        let mut fences =
+                            target.drive.all_committed(chain).filter(|(chunk, _)| chunk.is_fence());
+                        let is_lone_fence = is_alone && fences.any(|(_, copy)| copy.state.version == version);
                         *world.seen.entry((chain, version)).or_default() |=
-                            matches!(reply, Ok(Answer::Written(_)));
+                            matches!(reply, Ok(Answer::Written(_))) && !is_lone_fence;
                         world.ledger.reinstate(chain, version);
                     }
                     world.send(node, client_of(ticket), Packet::Reply(ticket, reply));

@@ -12,6 +12,7 @@ use catena_types::{ChainId, Moment, Payload, TargetId, Version};
 use catena_wire::manager::{Response, Table};
 use catena_wire::{CheckIn, CheckInAck};
 
+use super::aftermaths::FIRST_AFTERMATH_SEED;
 use super::coverage::Coverage;
 use super::dice::Dice;
 use super::faults::Cure;
@@ -153,8 +154,10 @@ impl World {
             now: Duration::ZERO,
             scenario: if seed < FIRST_OUTAGE_SEED {
                 Scenario::draw(&mut dice)
-            } else {
+            } else if seed < FIRST_AFTERMATH_SEED {
                 Scenario::draw_outage(&mut dice)
+            } else {
+                Scenario::draw_aftermath(&mut dice)
             },
             dice,
             coverage: Coverage::default(),

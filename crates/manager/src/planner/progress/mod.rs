@@ -283,11 +283,15 @@ impl Planner {
     }
 
     /// Limits the number of excluded parts. When many parts fail together the cause is more likely a shared
-    /// one, such as a congested switch, and rebuilding them all would add to the load.
+    /// one, such as a congested switch, and rebuilding them all would add to the load. A drive that has
+    /// finished nothing for many seconds, while its peers work, is beyond that doubt.
     fn may_exclude_another(&self, part: Part, verdict: Verdict) -> bool {
         let (drives, links) = (self.fleet.targets.len(), self.fleet.servers.len());
         let limit = match (part, verdict) {
             (Part::Drive(_), Verdict::Slow) => (drives / 8).max(1),
+            (Part::Drive(id), Verdict::Stalled) if self.has_hung_for_long(&self.fleet.targets[&id]) => {
+                return true;
+            }
             (Part::Drive(_), Verdict::Stalled) => (drives / 4).max(2),
             (Part::Link(_), Verdict::Slow) => (links / 16).max(1),
             (Part::Link(_), Verdict::Stalled) => (links / 16).max(2),

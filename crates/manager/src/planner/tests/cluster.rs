@@ -41,6 +41,8 @@ pub struct Node {
     pub highest: Version,
     /// As an unreconciled replica it finds that it has more than the chain.
     pub is_ahead: bool,
+    /// As a joiner it has no room for what it lacks.
+    pub lacks_room: bool,
     /// The speed of each of its drives, which zero stalls.
     pub mibps: [u64; 4],
     /// What a network probe gets through its link.
@@ -152,6 +154,7 @@ impl Cluster {
             discarded: BTreeSet::new(),
             highest: Version::default(),
             is_ahead: false,
+            lacks_room: false,
             mibps: [100; 4],
             link_mibps: 100,
             traffic_mibps: 0,
@@ -574,7 +577,10 @@ impl Cluster {
                 && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
             {
                 let is_ahead = node.is_ahead && chain.unreconciled.contains(&joiner.member.target);
-                notes.push((joiner.member.target, note(if is_ahead { Note::Ahead } else { Note::CaughtUp })));
+                let outcome = if is_ahead { Note::Ahead } else { Note::CaughtUp };
+                let outcome = Some(outcome).filter(|_| !(is_ahead && node.lacks_room));
+                let noted = outcome.into_iter().chain(node.lacks_room.then_some(Note::Broken));
+                notes.extend(noted.map(|it| (joiner.member.target, note(it))));
             }
             let memberships =
                 chain.members.iter().filter(|member| chain.is_paused() && node.has_drive(member.target));

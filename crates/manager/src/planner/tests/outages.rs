@@ -286,3 +286,42 @@ fn a_drive_that_the_backup_does_not_know_proves_nothing_after_a_reboot() {
     cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
     assert_waits(&mut cluster);
 }
+
+#[test]
+fn holders_that_have_no_room_are_compared_all_the_same_and_again_after_the_next_outage() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.nodes[head].highest.sequence = 9;
+    for index in [middle, tail] {
+        cluster.nodes[index].lacks_room = true;
+        cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.is_file_system_full = true);
+    }
+    for _ in 0..2 {
+        cluster.set(0..3, State::Killed);
+        [head, middle].into_iter().for_each(|index| reboot(&mut cluster, index));
+        assert_waits(&mut cluster);
+        cluster.fail_over(true);
+        reboot(&mut cluster, tail);
+        cluster.until(seconds(7), |cluster| !cluster.chain(CHAIN).withholds_reads);
+        assert_eq!(cluster.members(CHAIN), [head]);
+        cluster.until(seconds(1), |cluster| cluster.planner.table(0).full_chains.contains(&CHAIN));
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.lacks_room = false);
+    cluster.until_replicated(seconds(10));
+    cluster.until(seconds(1), |cluster| cluster.planner.table(0).full_chains.is_empty());
+}
+
+#[test]
+fn the_operator_can_have_reads_served_without_a_full_holder_that_is_ahead() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.nodes[head].highest.sequence = 9;
+    cluster.set(0..3, State::Killed);
+    for index in [middle, tail] {
+        let node = &mut cluster.nodes[index];
+        (node.lacks_room, node.is_ahead) = (true, index == tail);
+        node.heartbeat.targets.iter_mut().for_each(|drive| drive.is_file_system_full = true);
+    }
+    [head, middle, tail].into_iter().for_each(|index| reboot(&mut cluster, index));
+    assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, format!("storage-{tail}"));
+    trust(&mut cluster);
+    cluster.until(seconds(2), |cluster| !cluster.chain(CHAIN).withholds_reads);
+}

@@ -142,6 +142,17 @@ fn a_hung_drive_leaves_a_chain_of_two_if_there_is_somewhere_to_rebuild() {
 }
 
 #[test]
+fn drives_that_hang_for_long_leave_their_chains_however_many_they_are() {
+    let mut cluster = writing(Cluster::with(8, 1, Default::default()));
+    (0..3).for_each(|index| (cluster.nodes[index].mibps[0], cluster.nodes[index].is_hung) = (0, true));
+    let is_left_only_alone = |cluster: &mut Cluster| {
+        let mut chains = cluster.chains().into_iter().map(|chain| cluster.members(chain.id));
+        chains.all(|members| members.iter().all(|&it| it >= 3) || members.iter().all(|&it| it < 3))
+    };
+    cluster.until(seconds(15), is_left_only_alone);
+}
+
+#[test]
 fn a_hung_replacement_drive_makes_way_for_spares() {
     let mut cluster = Cluster::with(6, 1, Default::default());
     cluster.nodes[0].mibps[0] = 0;

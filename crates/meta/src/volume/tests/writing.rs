@@ -55,6 +55,24 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
 }
 
 #[test]
+fn a_fenced_file_can_be_read_before_it_is_trimmed_but_cannot_grow() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    rig.call(A, commit(&owned, CHUNK + 5, AfterCommit::Keep)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    let read = rig.send(B, acquire(owned.inode, Want::Read));
+    assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER), None);
+    repair(&mut rig);
+    assert!(rig.jobs[0].blocks_readers);
+    rig.finish(Err(JobError::Untrimmed));
+    assert_eq!(info(rig.answer(read).unwrap()).attributes.size, CHUNK + 5);
+
+    let grow = rig.send(B, truncate(owned.inode, 2 * CHUNK));
+    assert_eq!(repair(&mut rig), (vec![ChainId(1)], Some((1, 5))));
+    assert!(!rig.jobs[0].blocks_readers && rig.answer(grow).is_none());
+}
+
+#[test]
 fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 3 * CHUNK);
