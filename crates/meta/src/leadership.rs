@@ -273,7 +273,7 @@ impl Handler<Meta> for Leadership {
             Request::RelayRead { chain, chunk, range } => {
                 self.relay.read(term.clone(), &peer.scope, chain, chunk, range).await
             }
-            request => term.request(peer.scope, request).await,
+            request => term.request(&peer, request).await,
         };
         self.metrics.answered(&response);
         match response {

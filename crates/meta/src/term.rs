@@ -16,7 +16,7 @@ use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp};
-use catena_wire::{Scope, runtime};
+use catena_wire::{CredentialsId, Peer, Scope, runtime};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -62,8 +62,8 @@ impl State {
     }
 }
 
-/// A request with its sender's scope, or `None` for a barrier.
-type Input = Option<(Scope, Request)>;
+/// A request with the scope and the ID of its sender's credentials, or `None` for a barrier.
+type Input = Option<(Scope, CredentialsId, Request)>;
 
 /// Bounded by the calls that each connection may have in flight.
 #[derive(Default)]
@@ -168,8 +168,8 @@ impl Term {
         self.ended.load(Ordering::Relaxed)
     }
 
-    pub async fn request(self: &Arc<Self>, scope: Scope, request: Request) -> Response {
-        self.ask(Some((scope, request))).await
+    pub async fn request(self: &Arc<Self>, sender: &Peer, request: Request) -> Response {
+        self.ask(Some((sender.scope, sender.id, request))).await
     }
 
     /// Waits until every change so far is durable, and this server has proved that it still leads.
@@ -212,7 +212,9 @@ impl Term {
             for (input, sender) in inputs.into_iter().filter(|_| !self.has_ended()) {
                 let ticket = state.ticket_for(sender);
                 match input {
-                    Some((scope, request)) => state.volume.request_within(&scope, ticket, request, now()),
+                    Some((scope, id, request)) => {
+                        state.volume.request_within(&scope, id, ticket, request, now())
+                    }
                     None => state.volume.barrier(ticket),
                 }
             }

@@ -248,7 +248,8 @@ impl Rig<'_> {
                 Some(4) => Scope { read: Volumes::NONE, write: "1".parse().unwrap() },
                 _ => Scope::UNLIMITED,
             };
-            self.volume.request_within(&scope, Ticket(self.senders.len() as u64 - 1), request, self.now);
+            let id = format!("{:016x}", sender.unwrap_or(0) % CLIENTS).parse().unwrap();
+            self.volume.request_within(&scope, id, Ticket(self.senders.len() as u64 - 1), request, self.now);
         }
     }
 

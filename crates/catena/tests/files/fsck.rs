@@ -222,3 +222,22 @@ fn files_that_come_and_go_between_its_steps_raise_no_alarm() {
     let report = check.run().unwrap();
     assert!(report.findings.is_empty() && report.chunks == 2, "{report:?}");
 }
+
+#[test]
+fn a_file_with_many_chunks_on_each_chain_is_collected_and_its_remaining_chunks_are_spared() {
+    let cluster = Cluster::up();
+    let (client, chunks) = (cluster.client(), cluster.chunk_client());
+    chunks.wait_for_table(Deadline::within(TIMEOUT)).unwrap();
+    let file = File::open(&client, "sparse");
+    (0..6 * chunks.chain_count() as usize).for_each(|index| file.write(index * CHUNK, b"x"));
+    file.close();
+    let inode = client.lookup(ROOT, b"sparse").unwrap().inode;
+    let size = Some(3 * CHUNK as u64);
+    client.setattr(inode, None, catena_client::AttributeChanges { size, ..Default::default() }).unwrap();
+    let list = |chain| chunks.list(ChainId(chain), None, 1000, Deadline::within(TIMEOUT)).unwrap();
+    eventually("the truncated chunks are deleted", || {
+        (0..chunks.chain_count()).flat_map(list).filter(|chunk| !chunk.is_fence()).count() == 3
+            && cluster.status().unwrap().volumes()[&0].garbage_chunks == 0
+    });
+    assert_eq!(File::open(&cluster.client(), "sparse").read(2 * CHUNK, 1), b"x");
+}

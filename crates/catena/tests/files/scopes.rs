@@ -416,3 +416,29 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
     assert_eq!(errno(client.open(readable, WRITE)), Some(libc::EROFS));
     assert_eq!(errno(client.open(hidden, OpenOptions::default())), Some(libc::EACCES));
 }
+
+#[test]
+fn a_hundred_hosts_can_share_one_limited_credentials_file() {
+    let site = Site::up();
+    let config = Config::new(site.issue(&["--read=1", "--write=2"]), site.cluster.plan().managers());
+    let (directory, record) = (VolumeId(2).root(), pattern(0, 100 << 10));
+    let append = OpenOptions::from_flags(libc::O_WRONLY | libc::O_APPEND);
+    let hosts = Vec::from_iter((0..100).map(|_| Client::connect(config.clone()).unwrap()));
+    let work = |number: usize, host: &Client| {
+        let input = host.open(site.files[1], OpenOptions::from_flags(libc::O_RDONLY)).unwrap();
+        let mut found = [0; CONTENTS.len()];
+        host.read(input, 0, &mut found).unwrap();
+        assert_eq!(found, CONTENTS);
+        let (_, own) = host.create(directory, number.to_string().as_bytes(), CREATOR, WRITE).unwrap();
+        host.write(own, 0, &record).and_then(|_| host.release(own)).unwrap();
+        let log = host.open(site.files[2], append).unwrap();
+        host.append(log, &record).and_then(|_| host.release(log)).unwrap();
+        host.shutdown().unwrap();
+    };
+    std::thread::scope(|scope| {
+        for (number, host) in hosts.iter().enumerate() {
+            scope.spawn(move || work(number, host));
+        }
+    });
+    assert_eq!(site.owner.getattr(site.files[2]).unwrap().size as usize, CONTENTS.len() + 100 * record.len());
+}

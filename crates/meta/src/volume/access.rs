@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId};
-use catena_wire::Scope;
 use catena_wire::meta::{Error, Join, Joined, Listing, Operation, Reply, Request, VolumeId, Want};
+use catena_wire::{CredentialsId, Scope};
 
 use super::namespace::entry;
 use super::{LEASE_EXPIRES_AFTER, Ticket, Time, Volume};
@@ -34,8 +34,15 @@ pub fn is_guest(client: ClientId) -> bool {
 type VisibleEntries<'tree> = BTreeMap<(InodeId, u64), &'tree Link>;
 
 impl Volume {
-    /// As [`Self::request`], from a client whose credentials have this scope.
-    pub fn request_within(&mut self, scope: &Scope, ticket: Ticket, mut request: Request, now: Time) {
+    /// As [`Self::request`], from a client whose credentials have this scope and this ID.
+    pub fn request_within(
+        &mut self,
+        scope: &Scope,
+        id: CredentialsId,
+        ticket: Ticket,
+        mut request: Request,
+        now: Time,
+    ) {
         self.now = now;
         let may_write = scope.may_write(self.settings.volume);
         let classify =
@@ -46,7 +53,14 @@ impl Volume {
             Request::Call(call) => classify(&mut call.client),
             _ => {}
         }
-        match if may_write { Ok(None) } else { self.filter_guest_request(scope, &mut request) } {
+        if may_write {
+            return self.request(ticket, request, now);
+        }
+        let joiner = if let Request::Join(join) = &request { Some(join.client) } else { None };
+        match self
+            .check_guests_share(id, &request)
+            .and_then(|()| self.filter_guest_request(scope, &mut request))
+        {
             Ok(None) => match request {
                 Request::Join(join) if !scope.may_read(self.settings.volume) => {
                     let response = self.join_for_traversal(scope, join).map(Reply::Joined);
@@ -57,6 +71,9 @@ impl Volume {
             },
             Ok(Some(reply)) => self.reply_when_durable(ticket, Ok(reply)),
             Err(error) => self.reply_when_durable(ticket, Err(error)),
+        }
+        if let Some(client) = joiner {
+            self.count_against(client, id);
         }
     }
 

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::{ClientId, FormatLevel, InodeId, Moment};
+use catena_wire::CredentialsId;
 use catena_wire::meta::{
     Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
     SESSION_LEASE, Serial,
@@ -53,6 +54,8 @@ pub struct Session {
     /// While the session has yet to join at `floor`: what it has claimed so far.
     pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
+    /// For a guest that has joined this leader: the credentials that its session and its holds count against.
+    pub credentials: Option<CredentialsId>,
     /// The highest format level that the client knows.
     pub newest_level: FormatLevel,
     poll: Option<(Ticket, Moment)>,
@@ -99,7 +102,7 @@ impl Session {
 #[derive(Debug)]
 pub struct Sessions {
     table: BTreeMap<ClientId, Session>,
-    counts: SessionCounts,
+    pub(super) counts: SessionCounts,
     /// Sessions that may hold an earlier leader's leases, and have not yet said which.
     pub(super) unreclaimed: BTreeSet<ClientId>,
     /// Sessions that expired while they were unreclaimed, and have not joined since. No call waits for them, but they
@@ -329,6 +332,7 @@ impl Volume {
     pub(super) fn apply_session_limits(&mut self) {
         if self.now.moment - self.sessions.limits_updated >= LIMITS_INTERVAL {
             self.end_surplus_sessions();
+            self.count_guests();
             let live = self.sessions.iter().filter(|&(&client, _)| !self.tree.is_expired(client));
             self.sessions.max_holds =
                 fair_share(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);

@@ -14,7 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 impl Rig {
     fn post_as_guest(&mut self, request: Request) -> Option<Response> {
         self.tickets += 1;
-        self.volume.request_within(&READER, Ticket(self.tickets), request, self.now);
+        self.volume.request_within(&READER, credentials(1), Ticket(self.tickets), request, self.now);
         self.answer(Ticket(self.tickets))
     }
 

@@ -2,22 +2,13 @@
 
 use super::*;
 use crate::volume::LEASE_EXPIRES_AFTER;
-use crate::volume::capacity::{MAX_EXPIRED_STATELESS, MAX_SESSIONS};
+use crate::volume::capacity::{MAX_EXPIRED_STATELESS, MAX_GUEST_HOLDS, MAX_SESSIONS};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Rig {
     fn post_join(&mut self, client: u64) -> Ticket {
-        let client = ClientId(client);
-        self.post(Request::Join(Join {
-            client,
-            floor: None,
-            claims: vec![],
-            appends: vec![],
-            is_last_page: true,
-            predecessors: Vec::new(),
-            newest_level: FormatLevel::NEWEST,
-        }))
+        self.post(Request::Join(first_join(client)))
     }
 
     fn may_join(&mut self, client: u64) -> bool {
@@ -53,4 +44,59 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     let InodeInfo { inode, serial, .. } = owned;
     let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
+}
+
+impl Rig {
+    fn ask_with_credentials(&mut self, file: u8, request: Request) -> Response {
+        let reader =
+            catena_wire::Scope { read: catena_wire::Volumes::All, write: catena_wire::Volumes::NONE };
+        self.tickets += 1;
+        self.volume.request_within(&reader, credentials(file), Ticket(self.tickets), request, self.now);
+        self.answer(Ticket(self.tickets)).unwrap()
+    }
+}
+
+fn first_join(client: u64) -> Join {
+    Join {
+        client: ClientId(client),
+        floor: None,
+        claims: vec![],
+        appends: vec![],
+        is_last_page: true,
+        predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
+    }
+}
+
+#[test]
+fn the_guests_with_one_credentials_file_leave_sessions_for_the_others() {
+    let (mut rig, mut clients) = (Rig::new(), MOUNT_BIT..);
+    let mut join_with =
+        |file| rig.ask_with_credentials(file, Request::Join(first_join(clients.next().unwrap()))).is_ok();
+    let taken = (0..MAX_SESSIONS[3]).take_while(|_| join_with(1)).count();
+    assert!(join_with(2));
+    assert_eq!(taken, MAX_SESSIONS[3] / 4 * 3);
+}
+
+#[test]
+fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
+    let mut rig = Rig::new();
+    let claims = Vec::from_iter((0..2000).map(|name| {
+        let inode = rig.make(ROOT, &name.to_string(), Kind::File);
+        Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked: false }
+    }));
+    let may_claim = |rig: &mut Rig, file, client| {
+        let join = Join { predecessors: vec![ClientId(99)], ..first_join(client) };
+        let Err(Error::Rejoin { floor }) = rig.ask_with_credentials(file, Request::Join(join.clone())) else {
+            panic!()
+        };
+        rig.ask_with_credentials(
+            file,
+            Request::Join(Join { floor: Some(floor), claims: claims.clone(), ..join }),
+        )
+        .is_ok()
+    };
+    assert!((100..).take(MAX_GUEST_HOLDS / claims.len()).all(|client| may_claim(&mut rig, 1, client)));
+    rig.pass_quickly(SECOND);
+    assert!(!may_claim(&mut rig, 1, 10) && may_claim(&mut rig, 2, 11));
 }

@@ -74,6 +74,10 @@ fn later(time: Time, span: Duration) -> Time {
     }
 }
 
+fn credentials(number: u8) -> catena_wire::CredentialsId {
+    format!("{number:016x}").parse().unwrap()
+}
+
 fn new_inode(kind: Kind) -> NewInode {
     NewInode {
         kind,

@@ -72,7 +72,7 @@ impl Rig {
 
     fn ask_as_guest(&mut self, request: Request) -> Response {
         self.tickets += 1;
-        self.volume.request_within(&READER, Ticket(self.tickets), request, self.now);
+        self.volume.request_within(&READER, credentials(1), Ticket(self.tickets), request, self.now);
         self.answer(Ticket(self.tickets)).unwrap()
     }
 }
