@@ -58,8 +58,20 @@ One more alarm was the harness's own: `connections` died without a word, as libF
 to a debugger were all inside one copy, which followed the end of a file that it was itself extending ([the fix](bugs-found.md)). With no cap on copies, `scripts/fuzz fuse` has since passed its ten minutes twice
 (22,000 and 19,414 inputs, 27,559 edges). Its first version also ran only 17,344 tiny inputs, so arguments now follow each opcode's shape.
 
+## Added later
+
+A review found holes behind requests that no target made. Inputs may now have 4,096 bytes, and these are generated too:
+
+| Target | Now also makes |
+|---|---|
+| `volume` | Guests' raw requests and takeovers; links, renames and restores that meet each other; deep trees; schedules that run again; snapshots that take several steps |
+| `connections` | Limited credentials, three connections at once, a sender that pauses, and large or deeply nested frames |
+| `fuse` | Permits, and well-formed `ioctl`s about snapshots |
+
 ## Left out
 
+- Whether a request is allowed, or holds others up. A target notices only a panic, a hang or exhausted memory.
+- Whatever depends on the kernel's caches or on `/proc`, since `fuse` has no kernel.
 - The pages of the index and of the embedded store, which are redb's. A forged page with a true checksum can panic it: see [the chunk index](chunk-index.md).
 - A volume's log whose changes decode, but make no sense together, such as a writer with no period. It loads, and can stop the leader.
 - Overflow in the manager and the drive, which only servers' own numbers reach. It wraps there, as in a release build; everywhere else it is a finding.

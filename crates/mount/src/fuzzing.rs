@@ -6,14 +6,34 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use catena_client::Client;
+use serde::Deserialize;
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
+use crate::fuse::abi::IoctlIn;
 use crate::fuse::{Device, Request};
 use crate::memory::{MIN_MIB, Memory};
+use crate::snapshots;
 
 /// A request may rightly wait for ever, for a lock for instance. After this long its caller is killed.
 const TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The extended attribute that asks for a permit.
+pub const PERMIT_XATTR: &[u8] = snapshots::PERMIT_XATTR;
+
+/// A program's request about snapshots.
+#[derive(Deserialize)]
+pub struct SnapshotRequest(snapshots::Request);
+
+impl SnapshotRequest {
+    /// The arguments of the `ioctl` that carries it.
+    pub fn arguments(&self) -> Option<Vec<u8>> {
+        let (message, mut ioctl) = (snapshots::pack(&self.0)?, IoctlIn::new_zeroed());
+        (ioctl.command, ioctl.in_size) = (snapshots::IOCTL, message.len() as u32);
+        Some([ioctl.as_bytes(), &message].concat())
+    }
+}
 
 pub struct Kernel {
     adapter: Adapter,

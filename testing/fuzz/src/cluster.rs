@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::LazyLock;
 
 use catena_client::Client;
-use catena_wire::{Authority, Credentials, Endpoint, Role};
+use catena_wire::{Authority, Credentials, DAY, Endpoint, Expiry, Role, Scope};
 
 use crate::scratch;
 
@@ -13,11 +13,13 @@ pub struct Cluster {
     pub addresses: [SocketAddr; 3],
     /// With a client's credentials.
     pub endpoint: Endpoint,
+    /// With credentials that may read volume 0 and write nothing, and with ones that may use only volume 1.
+    pub limited: [Endpoint; 2],
     pub client: Client,
 }
 
 pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
-    Authority::create_cluster(&scratch("credentials")).unwrap();
+    let authority = Authority::create_cluster(&scratch("credentials")).unwrap();
     let [server, client] = [Role::Server, Role::Client].map(|role| role.file_in(&scratch("credentials")));
     let addresses =
         [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap());
@@ -30,9 +32,16 @@ pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
     let drive = format!("--name only --drive {root}/drive --drive-gib 0.5");
     start(catena_storage::run, format!("{storage} {drive} --managers {}", managers[0]));
     let endpoint = Endpoint::new(Credentials::load(&client).unwrap());
+    let limited = [("0", "none"), ("none", "1")].map(|(read, write)| {
+        let (scope, path) =
+            (Scope { read: read.parse().unwrap(), write: write.parse().unwrap() }, scratch(write));
+        authority.issue_within(scope, Expiry::after(DAY * 30), &path).unwrap();
+        Endpoint::new(Credentials::load(&path).unwrap())
+    });
     Cluster {
         addresses,
         endpoint,
+        limited,
         client: Client::connect(catena_client::Config::new(client, managers)).unwrap(),
     }
 });

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use catena_client::{Creator, OpenOptions, ROOT};
-use catena_mount::fuzzing::Kernel;
+use catena_mount::fuzzing::{Kernel, PERMIT_XATTR, SnapshotRequest};
 use serde::Deserialize;
 
 use crate::cluster::CLUSTER;
@@ -18,14 +18,14 @@ const MAX_REQUESTS: usize = 12;
 const MAX_DATA_BYTES: u32 = 1 << 16;
 
 /// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of
-/// the `data`.
+/// the `data`. A `permit` and an `ioctl` about snapshots are whole lists of arguments.
 #[rustfmt::skip]
-const SHAPES: [(u32, &str); 36] = [
+const SHAPES: [(u32, &str); 38] = [
     (1, "n"), (2, "L"), (3, "LH"), (4, "wwHLLLLLwwwwwwww"), (5, ""), (6, "nn"), (8, "wwwwn"), (9, "wwn"), (10, "n"),
     (11, "n"), (12, "Nnn"), (13, "Nn"), (14, "ww"), (15, "HLwwLww"), (16, "HLswLwwd"), (17, ""), (18, "HL"), (20, "HL"),
     (21, "swxd"), (22, "wwx"), (23, "ww"), (24, "x"), (25, "HLL"), (27, "ww"), (28, "HLwwLww"), (29, "HL"), (30, "HL"),
     (31, "HLLLwwww"), (32, "HLLLwwww"), (33, "HLLLwwww"), (35, "wwwwn"), (39, "H"), (42, "wwNLNL"), (43, "HLLww"),
-    (45, "Nwwnn"), (47, "HLNHLLL"),
+    (45, "Nwwnn"), (47, "HLNHLLL"), (21, "p"), (39, "i"),
 ];
 
 #[derive(Deserialize)]
@@ -79,6 +79,11 @@ fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
             'w' => request.extend(source.next::<u32>()?.to_ne_bytes()),
             'n' => request.extend([b'.' + source.next::<u8>()? % 8, 0]),
             'x' => request.extend([b"user.", &[source.next::<u8>()? % 4, 0][..]].concat()),
+            'p' => {
+                let number = source.next::<u64>()?.to_le_bytes();
+                request.extend([&8_u32.to_ne_bytes()[..], &[0; 4], PERMIT_XATTR, &[0], &number].concat());
+            }
+            'i' => request.extend(source.next::<SnapshotRequest>()?.arguments()?),
             's' => {
                 size = source.next()?;
                 request.extend(u32::to_ne_bytes(size));

@@ -48,10 +48,64 @@ enum Step {
     FailOver,
     /// Creates one of a directory's four snapshots, or deletes it. Then lists them, which makes their inodes known.
     Snapshot(u8, InodeId, u8, bool),
+    /// Any request, with this client's credentials.
+    AnythingFrom(u8, Request),
+    /// The client begins a new session, names the second client's as its predecessor, and sends claims. The flag says
+    /// whether they are the last.
+    TakeOver(u8, u8, Vec<Claim>, bool),
+    /// Changes an entry of a directory. There are few names, so that steps meet each other's entries.
+    Entry(u8, InodeId, ShortName, EntryChange),
+    /// Sets a directory's schedule to keep up to two snapshots.
+    Schedule(u8, InodeId, u8),
+    /// Becomes a file's owner, and commits a range of up to 16 MiB.
+    Write(u8, InodeId, u8, u8, AfterCommit),
+    /// Makes up to 255 directories, each inside the last and with the longest name.
+    Nest(u8, InodeId, u8),
+}
+
+#[derive(Deserialize)]
+struct ShortName(u8);
+
+impl ShortName {
+    /// The first five are the names that a volume begins with.
+    fn name(&self) -> Name {
+        if self.0 % 8 == 7 { SNAPSHOTS_DIRECTORY.into() } else { vec![self.0 % 8 + 1] }
+    }
+}
+
+#[derive(Deserialize)]
+enum EntryChange {
+    Create(Kind),
+    Link(InodeId),
+    Restore(InodeId),
+    Rename(InodeId, ShortName, RenameMode),
+    Remove(bool),
+}
+
+impl EntryChange {
+    fn operation(self, parent: InodeId, name: Name) -> Operation {
+        let requester = Requester::ROOT;
+        match self {
+            Self::Create(kind) => Operation::Create { parent, name, inode: new_inode(kind) },
+            Self::Link(inode) => Operation::Link { inode, parent, name },
+            Self::Restore(view) => {
+                Operation::RestoreFile { view, parent, name, inode: new_inode(Kind::File) }
+            }
+            Self::Rename(new_parent, new_name, mode) => {
+                Operation::Rename { parent, name, new_parent, new_name: new_name.name(), mode, requester }
+            }
+            Self::Remove(directory) => {
+                Operation::Remove { parent, name, directory, renew_parent: true, requester }
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 struct Peer {
+    takeovers: u64,
+    /// The inode that meta described last.
+    described: InodeId,
     joined: Serial,
     sequence: u64,
     notices: Vec<Notice>,
@@ -92,6 +146,7 @@ pub fn play(input: &[u8]) -> Vec<Vec<u8>> {
         rig.settle();
     }
     drop(rig.volume.garbage(Default::default(), 100));
+    elect(&rig.store, rig.term + 1, rig.now);
     rig.store.into_values().collect()
 }
 
@@ -99,13 +154,25 @@ fn elect(store: &BTreeMap<Vec<u8>, Vec<u8>>, term: u64, now: Time) -> Volume {
     let mut reader = Reader::default();
     store.values().for_each(|segment| reader.read(segment).expect("a leader's own log can be read"));
     let (tree, log) = reader.into_writer(SLACK_BYTES);
-    let mut volume = Volume::new(Settings::default(), term, tree, log, now);
+    // Every other leader needs several steps to take or delete a snapshot.
+    let snapshot_step_entries = if term % 2 == 0 { 4 } else { 1000 };
+    let mut volume =
+        Volume::new(Settings { snapshot_step_entries, ..Settings::default() }, term, tree, log, now);
     volume.raise_format_level(FormatLevel::NEWEST);
     volume
 }
 
-fn identity(client: u8) -> ClientId {
-    ClientId((client % CLIENTS).into())
+fn new_inode(kind: Kind) -> NewInode {
+    NewInode {
+        kind,
+        permissions: 0o755,
+        uid: 0,
+        gid: 0,
+        device: 0,
+        target: None,
+        wants_ownership: kind == Kind::File,
+        renew_parent: false,
+    }
 }
 
 impl Peer {
@@ -147,7 +214,7 @@ impl Rig<'_> {
         for client in 0..CLIENTS {
             let kind = if client == 0 { Kind::Directory } else { Kind::File };
             let join = Join {
-                client: identity(client),
+                client: self.identity(client),
                 floor: None,
                 claims: vec![],
                 appends: vec![],
@@ -157,17 +224,7 @@ impl Rig<'_> {
             };
             self.post(Some(client), Request::Join(join));
             self.settle();
-            let own = kind == Kind::File;
-            let inode = NewInode {
-                kind,
-                permissions: 0o755,
-                uid: 0,
-                gid: 0,
-                device: 0,
-                target: None,
-                wants_ownership: own,
-                renew_parent: false,
-            };
+            let inode = new_inode(kind);
             self.call(client, None, vec![], Operation::Create { parent, name: vec![client + 1], inode });
             self.settle();
         }
@@ -217,12 +274,40 @@ impl Rig<'_> {
             Step::Oblige(client) => self.oblige(client),
             Step::Pass(ticks) => (0..ticks % 16).for_each(|_| {
                 self.now.moment = self.now.moment + Duration::from_millis(if ticks < 128 { 25 } else { 900 });
+                // Faster than the other clock, so that schedules run often.
+                self.now.wall.seconds += i64::from(ticks / 64);
                 self.volume.tick(self.now);
             }),
             Step::Finish(how) => self.finish(how),
             Step::Snapshot(client, directory, name, creates) => {
                 self.snapshot(client, directory, name, creates)
             }
+            Step::AnythingFrom(client, request) => self.post(Some(client), request),
+            Step::TakeOver(client, from, claims, is_last_page) => {
+                self.take_over(client, from, claims, is_last_page)
+            }
+            Step::Entry(client, parent, name, change) => {
+                self.complete(client, change.operation(parent, name.name()))
+            }
+            Step::Schedule(client, directory, keep) => {
+                let schedule = Schedule { interval_seconds: 10, keep: (keep % 3).into() };
+                self.complete(
+                    client,
+                    Operation::SetSchedule { directory, schedule, requester: Requester::ROOT },
+                );
+            }
+            Step::Write(client, inode, start, length, then) => {
+                self.complete(client, Operation::Acquire { inode, want: Want::Own });
+                let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
+                let [start, length] = [start, length].map(|mib| u64::from(mib % 16) << 20);
+                self.take(Step::Commit(client, inode, epoch, start..start + length, then));
+            }
+            Step::Nest(client, mut parent, depth) => (0..depth).for_each(|_| {
+                let name = vec![b'd'; MAX_NAME_BYTES];
+                self.call(client, None, vec![], EntryChange::Create(Kind::Directory).operation(parent, name));
+                self.settle();
+                parent = self.peer(client).described;
+            }),
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
                 self.term += 1;
@@ -230,6 +315,35 @@ impl Rig<'_> {
                 self.jobs.clear();
             }
         }
+    }
+
+    fn identity(&mut self, client: u8) -> ClientId {
+        ClientId(self.peer(client).takeovers * u64::from(CLIENTS) + u64::from(client % CLIENTS))
+    }
+
+    /// Makes a call, and has the other clients give up what it waits for.
+    fn complete(&mut self, client: u8, operation: Operation) {
+        self.call(client, None, vec![], operation);
+        self.oblige_all();
+    }
+
+    fn take_over(&mut self, client: u8, from: u8, claims: Vec<Claim>, is_last_page: bool) {
+        let (predecessors, newest_level) = (vec![self.identity(from)], FormatLevel::NEWEST);
+        self.peer(client).takeovers += 1;
+        let successor = self.identity(client);
+        let join = Join {
+            client: successor,
+            floor: None,
+            claims,
+            appends: vec![],
+            is_last_page,
+            predecessors,
+            newest_level,
+        };
+        self.post(Some(client), Request::Join(join.clone()));
+        self.settle();
+        let floor = Some(self.peer(client).joined);
+        self.post(Some(client), Request::Join(Join { floor, ..join }));
     }
 
     fn peer(&mut self, client: u8) -> &mut Peer {
@@ -258,7 +372,7 @@ impl Rig<'_> {
         peer.sequence += 1;
         let (joined, sequence) = (peer.joined, sequence.unwrap_or(peer.sequence));
         let call = Call {
-            client: identity(client),
+            client: self.identity(client),
             join_serial: joined,
             sequence,
             oldest_in_flight: 0,
@@ -327,7 +441,7 @@ impl Rig<'_> {
         self.settle();
         let floor = Some(self.peer(client).joined);
         let join = Join {
-            client: identity(client),
+            client: self.identity(client),
             floor,
             claims,
             appends,
@@ -346,8 +460,11 @@ impl Rig<'_> {
     }
 
     fn oblige(&mut self, client: u8) {
-        let poll =
-            Poll { client: identity(client), join_serial: self.peer(client).joined, received: Serial(0) };
+        let poll = Poll {
+            client: self.identity(client),
+            join_serial: self.peer(client).joined,
+            received: Serial(0),
+        };
         self.post(Some(client), Request::Poll(poll));
         self.settle();
         for notice in std::mem::take(&mut self.peer(client).notices) {
@@ -403,6 +520,7 @@ impl Rig<'_> {
     }
 
     fn learn_node(&mut self, client: u8, info: &InodeInfo) {
+        self.peer(client).described = info.inode;
         self.source.learn("InodeId", info.inode.0);
         self.source.learn("Serial", info.serial.0);
         if let Some(epoch) = info.grant.as_ref().and_then(|(mode, _)| mode.epoch()) {
