@@ -87,6 +87,8 @@ bugs! {
     HungHolderAwaited,
     /// `catena abandon` erases a chain that has a former holder up.
     FormerHolderAbandoned,
+    /// A chain's other copies are discarded although its members lack a block.
+    LastGoodBlockDiscarded,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A hung member stays in a chain that has only one other.
@@ -156,6 +158,9 @@ impl Bug {
     /// Those that `catena-sim` must catch in its seeds in which a fault outlasts the outage.
     pub const FOR_AFTERMATHS: &[Self] =
         &[Self::FullReplicaAwaited, Self::HungHolderAwaited, Self::FormerHolderAbandoned];
+
+    /// Those that `catena-sim` must catch in its seeds with a corrupt block.
+    pub const FOR_CORRUPTION: &[Self] = &[Self::LastGoodBlockDiscarded];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.
     pub const FOR_META_SIMULATION: &[Self] = &[

@@ -1,18 +1,21 @@
 //! A short campaign, and the proof that the checks can fail.
 
 use catena_sim::exhaustive::{QUICK_SCENES, explore};
-use catena_sim::seeded::{FIRST_AFTERMATH_SEED, FIRST_OUTAGE_SEED, Path, campaign, run};
+use catena_sim::seeded::{
+    FIRST_AFTERMATH_SEED, FIRST_CORRUPTION_SEED, FIRST_OUTAGE_SEED, Path, campaign, run,
+};
 
 #[test]
 fn some_hundreds_of_seeds_pass_and_take_every_path() {
     let mut sum = campaign(0..600, 2);
     assert_eq!(sum.failures, []);
-    let outages = campaign(FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + 400, 2);
-    assert_eq!(outages.failures, []);
-    sum.coverage.merge(&outages.coverage);
-    let aftermaths = campaign(FIRST_AFTERMATH_SEED..FIRST_AFTERMATH_SEED + 200, 2);
-    assert_eq!(aftermaths.failures, []);
-    sum.coverage.merge(&aftermaths.coverage);
+    for (first, count) in
+        [(FIRST_OUTAGE_SEED, 400), (FIRST_AFTERMATH_SEED, 200), (FIRST_CORRUPTION_SEED, 100)]
+    {
+        let more = campaign(first..first + count, 2);
+        assert_eq!(more.failures, []);
+        sum.coverage.merge(&more.coverage);
+    }
     let untaken: Vec<_> = Path::ALL.iter().filter(|&&path| sum.coverage.count(path) == 0).collect();
     assert!(untaken.is_empty(), "never reached: {untaken:?}");
 }
@@ -56,6 +59,7 @@ mod planted {
             let first = match bug {
                 _ if Bug::FOR_OUTAGES.contains(&bug) => FIRST_OUTAGE_SEED,
                 _ if Bug::FOR_AFTERMATHS.contains(&bug) => FIRST_AFTERMATH_SEED,
+                _ if Bug::FOR_CORRUPTION.contains(&bug) => FIRST_CORRUPTION_SEED,
                 _ => 0,
             };
             let caught =

@@ -188,7 +188,7 @@ impl Planner {
                     && chain.members.len() >= usize::from(self.settings.copies)
                     && chain.members.iter().all(|&membership| self.fleet.is_serving(membership))
                     && !self.watched.contains(&chain.id)
-                    && !self.has_lost_blocks(chain)
+                    && (!self.has_lost_blocks(chain) || Bug::LastGoodBlockDiscarded.is_on())
                     && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
         };
         let held = report

@@ -49,6 +49,8 @@ pub struct Drive {
     /// How many jobs have landed.
     pub commit_sequence: u64,
     pub is_full: bool,
+    /// The chunks that have a corrupt or unreadable block, and for each whether a read has found that out.
+    pub corrupt: BTreeMap<Place, bool>,
     entries: BTreeMap<Place, Entry>,
     jobs: BTreeMap<Place, Job>,
     highest: BTreeMap<ChainId, Version>,
@@ -89,6 +91,17 @@ impl Drive {
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
         let newest = |chain| self.all_committed(chain).map(|(_, copy)| copy.state.version).max();
         self.highest.keys().filter_map(|&chain| Some((chain, newest(chain)?))).collect()
+    }
+
+    /// The chunks in which the drive has found a block to be corrupt.
+    pub fn lost(&self) -> impl Iterator<Item = Place> {
+        let found =
+            self.corrupt.iter().filter(|&(&place, &is_found)| is_found && self.committed(place).is_some());
+        found.map(|(&place, _)| place)
+    }
+
+    pub fn has_intact(&self, place: Place) -> bool {
+        self.committed(place).is_some() && !self.corrupt.contains_key(&place)
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = Place> {
@@ -182,6 +195,7 @@ impl Drive {
 
     pub(super) fn discard(&mut self, chain: ChainId) {
         self.entries.retain(|place, _| place.0 != chain);
+        self.corrupt.retain(|place, _| place.0 != chain);
         self.highest.remove(&chain);
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catena_chain::{Action, CopyScope, Envelope, Event, Index, Limits, Replica, Ticket};
+use catena_chain::{Action, CopyScope, Envelope, Event, Index, Limits, Message, Replica, Ticket};
 use catena_types::{
-    ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
+    ChainId, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
 };
 
 use super::drive::Work;
@@ -67,6 +67,20 @@ impl Target {
         view.outputs.into_iter().collect::<Result<_, _>>().map_err(|error| format!("{id} in {chain} {error}"))
     }
 
+    /// Stores a chunk as if it had been written when the chain was new.
+    pub fn preload(&mut self, ledger: &mut Ledger, place: Place) -> Result<(), String> {
+        let state = ChunkState {
+            version: Version { chain: ChainVersion(1), sequence: 0 },
+            length: 2,
+            ..ChunkState::default()
+        };
+        let copy = Arc::new(Copy { state, content: Content::default().patched(Patch::replace(2), &[1, 1]) });
+        ledger.record_commit(place, &copy)?;
+        self.drive.start(place, Work::Install(Some(copy)))?;
+        self.drive.finish(place);
+        Ok(())
+    }
+
     /// Deletes the copy of `chain`, if the replica agrees that it has no part in it.
     pub fn discard(&mut self, chain: ChainId) -> bool {
         let id = self.drive.id;
@@ -106,8 +120,15 @@ impl View<'_> {
             Action::Written { ticket, version } => Ok(Output::Reply(ticket, Ok(Answer::Written(version)))),
             Action::Refuse { ticket, refusal } => Ok(Output::Reply(ticket, Err(refusal))),
             Action::Send { to, envelope, payload } => Ok(Output::Send(to, envelope.into(), payload)),
-            Action::SendCopy { to, envelope, chunk, version, .. } => {
+            Action::SendCopy { to, mut envelope, chunk, version, .. } => {
                 let payload = self.read(chunk, version)?.payload(envelope.copied_ranges());
+                if let Some(is_found) = self.drive.corrupt.get_mut(&(self.chain, chunk))
+                    && let Message::Copy { scope: CopyScope::Whole { lost_blocks, .. }, .. } =
+                        &mut envelope.message
+                {
+                    *is_found = true;
+                    lost_blocks.push(0);
+                }
                 Ok(Output::Send(to, envelope.into(), payload))
             }
             Action::Stage { chunk, state, patch, payload } => {
@@ -117,6 +138,10 @@ impl View<'_> {
             }
             Action::Abort { chunk, .. } => self.start(chunk, Work::Abort),
             Action::Install { chunk, state, scope, payload } => {
+                self.drive.corrupt.remove(&(self.chain, chunk));
+                if matches!(&scope, CopyScope::Whole { lost_blocks, .. } if !lost_blocks.is_empty()) {
+                    self.drive.corrupt.insert((self.chain, chunk), true);
+                }
                 let base = self.drive.committed((self.chain, chunk)).filter(|_| scope != CopyScope::WHOLE);
                 let base = base.map(|copy| copy.content).unwrap_or_default();
                 let copy = state.map(|state| {

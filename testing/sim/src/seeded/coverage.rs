@@ -93,6 +93,7 @@ paths! {
     ServedBesideFull "outages after which the chains served reads although drives stayed full",
     ServedBesideHung "outages after which the chains served reads although a drive stayed hung",
     Abandoned "chains abandoned",
+    RepairedFromFormerMember "blocks that every member had lost, repaired from a former member",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

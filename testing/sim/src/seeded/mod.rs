@@ -14,13 +14,14 @@
 //! - after the storm, some chain is not fully replicated, some operation does not finish, or some copies differ.
 //!
 //! `outages` adds seeds in which several drives of a chain lose data, and `aftermaths` seeds in which a fault outlasts
-//! such an outage.
+//! such an outage. In those of `corruption`, a chain is rebuilt from a member that has a bad block.
 
 mod aftermaths;
 mod audit;
 mod campaign;
 mod check_ins;
 mod client;
+mod corruption;
 mod coverage;
 mod dice;
 mod faults;
@@ -47,6 +48,7 @@ pub use self::aftermaths::FIRST_AFTERMATH_SEED;
 use self::audit::Destruction;
 pub use self::campaign::{Campaign, campaign, current_seed};
 use self::client::{Client, File};
+pub use self::corruption::FIRST_CORRUPTION_SEED;
 pub use self::coverage::{Coverage, Path};
 use self::faults::Cure;
 use self::manager::{Manager, Store, StoreRequest};
@@ -224,11 +226,13 @@ impl Cluster {
     /// Moves the run from one phase to the next.
     fn audit(&mut self) -> Result<(), String> {
         self.world.schedule(AUDIT_INTERVAL, Happening::Audit);
+        self.repair_blocks();
         let obstacle = match self.chains().count() {
             0 => Some("the first chains".to_owned()),
+            _ if self.is_too_early_for_cold_chunk() => return Ok(()),
             chains if self.files.is_empty() => {
                 self.begin_storm(chains);
-                return Ok(());
+                return self.store_cold_chunk();
             }
             _ if self.world.is_stormy => return self.check_lasting_fault(),
             _ => {
@@ -237,7 +241,9 @@ impl Cluster {
                 } else {
                     self.trust_last_survivors()
                 }
-                self.follow_aftermath().or_else(|| self.obstacle_to_recovery())
+                self.follow_aftermath()
+                    .or_else(|| self.obstacle_to_recovery())
+                    .or_else(|| self.unrepaired_block())
             }
         };
         self.has_recovered = obstacle.is_none();

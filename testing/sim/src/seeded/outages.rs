@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use catena_manager::planner::{ChainRecord, Key, Record};
-use catena_types::{ChainId, TargetId};
+use catena_types::{Chain, ChainId, TargetId};
 use catena_wire::manager::{Admin, Drives, Resolution, Response};
 
 use super::Cluster;
@@ -35,6 +35,8 @@ pub enum Outage {
     PowerCut,
     /// Every drive is destroyed at once.
     AllDestroyed,
+    /// A block goes bad on one member of a chain, and the others go down (`corruption`).
+    CorruptBlock,
 }
 
 /// The stages of an [`Outage`].
@@ -86,11 +88,20 @@ impl Cluster {
                     .for_each(|id| self.destroy(id));
             }
             Outage::LastMemberDestroyed => {
-                for other in chain.members.iter().filter(|other| other.target != member.target) {
-                    self.crash(Node::Server(self.place_of(other.target).0), LATE);
-                }
+                self.leave_alone(&chain, member.target);
                 self.then(LATE, OutageStep::Destroy { server, bay });
             }
+            Outage::CorruptBlock if chain.members.len() > 1 => {
+                self.corrupt_a_block(chain.id, server, bay);
+                self.leave_alone(&chain, member.target);
+            }
+            Outage::CorruptBlock => {}
+        }
+    }
+
+    fn leave_alone(&mut self, chain: &Chain, member: TargetId) {
+        for other in chain.members.iter().filter(|other| other.target != member) {
+            self.crash(Node::Server(self.place_of(other.target).0), LATE);
         }
     }
 

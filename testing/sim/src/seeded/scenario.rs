@@ -115,6 +115,13 @@ impl Scenario {
         Self { outage: Some(outage), aftermath: Some(aftermath), ..scenario }
     }
 
+    /// There are enough servers to rebuild a chain on two spares.
+    pub fn draw_corruption(dice: &mut Dice) -> Self {
+        let mut scenario = Self::draw_outage(dice);
+        scenario.settings.expect_servers = Some(5);
+        Self { servers: 5, outage: Some(Outage::CorruptBlock), ..scenario }
+    }
+
     /// Every other drive survives, and is waited for.
     fn with_recent_copy(mut self) -> Self {
         use Fault::*;

@@ -7,7 +7,7 @@ use catena_chain::{Envelope, Event, Message, TICK};
 use catena_types::heartbeat::{
     Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, ProbeSubject, TargetReport,
 };
-use catena_types::{Chain, ChainId, FormatLevel, Moment, Refusal, Release, TargetId};
+use catena_types::{Chain, ChainId, FormatLevel, Member, Moment, Refusal, Release, TargetId};
 use catena_wire::manager::Response;
 
 use super::check_ins::CheckIns;
@@ -104,8 +104,8 @@ impl Bay {
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
             is_file_system_full: drive.is_full,
             refused_chains: Vec::new(),
-            has_lost_blocks: false,
-            lost_chains: Vec::new(),
+            has_lost_blocks: drive.lost().next().is_some(),
+            lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             warning: None,
             inventory: with_inventory.then(|| drive.inventory()),
             hot_files: None,
@@ -140,6 +140,8 @@ pub struct Server {
     pub is_retired: bool,
     /// The chains in which a drive has changed since they were last audited.
     pub changed: Vec<ChainId>,
+    /// Where the last grant said that lost blocks may be found.
+    pub other_copies: Vec<(ChainId, Member)>,
     memory: Memory,
 }
 
@@ -150,7 +152,14 @@ pub fn name_of(server: usize) -> String {
 impl Server {
     pub fn new(world: &mut World, index: usize) -> Self {
         let bays = (0..world.scenario.drives_per_server).map(|_| Bay::new(world)).collect();
-        Self { index, bays, is_retired: false, changed: Vec::new(), memory: Memory::default() }
+        Self {
+            index,
+            bays,
+            is_retired: false,
+            changed: Vec::new(),
+            other_copies: Vec::new(),
+            memory: Memory::default(),
+        }
     }
 
     pub fn node(&self) -> Node {
@@ -304,6 +313,7 @@ impl Server {
         match response {
             Response::Grant(grant) => {
                 self.memory.applied = Some(grant.id);
+                self.other_copies.clone_from(&grant.other_copies);
                 let known = std::mem::take(&mut self.memory.probes);
                 for &(number, subject) in &grant.probes {
                     let new = (subject, Probe { number, ..Probe::default() });
@@ -375,7 +385,8 @@ impl Server {
                         let is_alone = target.replicas[&chain].chain().members.len() == 1;
                         let mut fences =
                             target.drive.all_committed(chain).filter(|(chunk, _)| chunk.is_fence());
-                        let is_lone_fence = is_alone && fences.any(|(_, copy)| copy.state.version == version);
+                        let is_lone_fence = is_alone
+                            && fences.any(|(chunk, _)| world.ledger.is_committed((chain, chunk), version));
                         *world.seen.entry((chain, version)).or_default() |=
                             matches!(reply, Ok(Answer::Written(_))) && !is_lone_fence;
                         world.ledger.reinstate(chain, version);

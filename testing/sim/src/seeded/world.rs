@@ -13,6 +13,7 @@ use catena_wire::manager::{Response, Table};
 use catena_wire::{CheckIn, CheckInAck};
 
 use super::aftermaths::FIRST_AFTERMATH_SEED;
+use super::corruption::FIRST_CORRUPTION_SEED;
 use super::coverage::Coverage;
 use super::dice::Dice;
 use super::faults::Cure;
@@ -156,8 +157,10 @@ impl World {
                 Scenario::draw(&mut dice)
             } else if seed < FIRST_AFTERMATH_SEED {
                 Scenario::draw_outage(&mut dice)
-            } else {
+            } else if seed < FIRST_CORRUPTION_SEED {
                 Scenario::draw_aftermath(&mut dice)
+            } else {
+                Scenario::draw_corruption(&mut dice)
             },
             dice,
             coverage: Coverage::default(),
