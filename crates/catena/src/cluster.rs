@@ -99,9 +99,10 @@ impl Cluster {
     }
 }
 
-/// The volumes that have a meta server, in order.
+/// All volumes in order, including those whose meta servers are down.
 pub fn volumes(status: &Status) -> Result<Vec<u32>> {
-    let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
+    let announced = status.metas.iter().map(|meta| meta.volume);
+    let volumes = BTreeSet::from_iter(announced.chain(status.recorded_volumes.iter().copied()));
     ensure!(!volumes.is_empty(), "no meta server has announced itself");
     Ok(volumes.into_iter().collect())
 }

@@ -462,6 +462,7 @@ mod tests {
             is_immutable: false,
             frozen_below: 0,
             origins: Default::default(),
+            lost: Vec::new(),
             has_dropped_writes: false,
             is_owner_synced: false,
         }

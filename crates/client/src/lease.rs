@@ -12,6 +12,7 @@ use catena_wire::meta::{
 };
 
 use crate::client::Core;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::{Error, Result};
@@ -300,6 +301,17 @@ impl LeaseHolder for Core {
                 });
             }
         });
+    }
+
+    fn fail_writers(&self, volume: VolumeId) {
+        let is_writer = |file: &Arc<OpenFile>| file.options.write && file.inode.session.volume == volume;
+        for file in self.handles.all().into_iter().filter(is_writer) {
+            let mut state = file.inode.state.lock();
+            state
+                .errors
+                .fail(crate::Error::io("the volume was restored from a backup while this file was open"));
+            state.save();
+        }
     }
 
     fn end_session(&self, volume: VolumeId) {

@@ -214,7 +214,7 @@ impl Service {
         }));
         status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.expiries.warnings(now));
-        Some(status)
+        Some(Status { recorded_volumes: recorded, ..status })
     }
 
     /// Only a leader answers, since only a leader has checked its store against the drives' lineages.

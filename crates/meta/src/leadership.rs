@@ -237,7 +237,11 @@ impl Handler<Meta> for Leadership {
         }
         let is_for_admins = matches!(
             request,
-            Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore | Request::Layout(_)
+            Request::SetQuota(_)
+                | Request::Backup { .. }
+                | Request::KeepForBackup { .. }
+                | Request::FinishRestore
+                | Request::Layout(_)
         );
         let is_for_status_page = matches!(request, Request::Paths { .. });
         if is_for_admins && peer.role != catena_wire::Role::Admin

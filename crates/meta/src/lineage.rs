@@ -24,7 +24,7 @@ use crate::log::Reader;
 use crate::witnesses::History;
 
 const LINEAGE_ID_KEY: &[u8] = b"founding";
-const UNKNOWN_ANSWER: &str =
+pub const UNKNOWN_ANSWER: &str =
     "the manager gave an answer that this server does not know; run the same version on both";
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -222,6 +222,9 @@ impl Server {
         // The credentials may have been revoked while the write waited for memory.
         lane.check_credentials()?;
         let Ok(payload) = received else { return self.refuse(lane, Refusal::Corrupt) };
+        if handle.target.lineage_guard.is_from_before_restore(&write) {
+            return self.refuse(lane, Refusal::Fenced);
+        }
         if let Some(head) = other_head {
             return pass_to_head(lane, &handle, head, route, write, payload);
         }

@@ -6,6 +6,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Epoch;
+
+impl Epoch {
+    /// An epoch has its meta leader's term above this many bits.
+    pub const TERM_SHIFT: u32 = 40;
+}
+
 /// The number of restores from backup. It selects a range of terms, inode numbers and revisions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Era(u8);
@@ -28,6 +35,14 @@ impl Era {
         Self((term >> Self::TERM_SHIFT).min(Self::LAST.into()) as u8)
     }
 
+    pub fn of_epoch(epoch: Epoch) -> Self {
+        Self::of_term(epoch.0 >> Epoch::TERM_SHIFT)
+    }
+
+    pub fn of_number(number: u64) -> Self {
+        Self((number >> Self::NUMBER_SHIFT).min(Self::LAST.into()) as u8)
+    }
+
     pub fn next(self) -> Result<Self, &'static str> {
         if self.0 < Self::LAST {
             Ok(Self(self.0 + 1))
@@ -38,6 +53,11 @@ impl Era {
 
     pub fn first_term(self) -> u64 {
         self.shifted(Self::TERM_SHIFT)
+    }
+
+    /// The chunks of earlier eras have lower generations.
+    pub fn first_epoch(self) -> Epoch {
+        Epoch(self.first_term() << Epoch::TERM_SHIFT)
     }
 
     /// For inodes, and whatever else a volume numbers.

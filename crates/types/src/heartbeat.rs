@@ -180,6 +180,12 @@ pub struct Lineage {
 pub struct VolumeLineages(pub Vec<(u32, Lineage)>);
 
 impl VolumeLineages {
+    /// The era that the volume is known to have reached.
+    pub fn era(&self, volume: u32) -> crate::Era {
+        let position = self.0.binary_search_by_key(&volume, |&(volume, _)| volume);
+        crate::Era::of_revision(position.map_or(0, |position| self.0[position].1.revision))
+    }
+
     /// Keeps the later of the two lineages of each volume. Returns whether anything has changed.
     pub fn merge(&mut self, other: &Self) -> bool {
         let mut has_changed = false;

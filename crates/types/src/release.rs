@@ -30,6 +30,10 @@ pub enum Feature {
     StoredGaps,
     /// Snapshots. An earlier release cannot read their records, and would overwrite their chunks.
     Snapshots,
+    /// Meta records the bytes of a chunk that a restore found lost. An earlier release would read them as zeros.
+    LostRanges,
+    /// Meta records the replaced chunks that it keeps for backups.
+    ChunksKeptForBackups,
     /// Meta stores which owners have unsynced writes and which files have lost some, so that a new leader still knows.
     StoredSyncStates,
 }
@@ -40,6 +44,7 @@ impl Feature {
         match self {
             Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
+            Self::LostRanges | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates => FormatLevel(4),
         }
     }

@@ -414,6 +414,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// The format level, and the release of each node.
     pub releases: Releases,
+    /// The numbers of all volumes, whether or not a meta server runs for them.
+    #[serde(default)]
+    pub recorded_volumes: Vec<u32>,
 }
 
 impl Status {

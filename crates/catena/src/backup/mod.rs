@@ -48,13 +48,18 @@ pub fn run(options: &Options) -> Result<()> {
         has_table |= matches!(part, Part::Table(..));
         file.add(&part).with_context(cannot_write)
     };
+    let mut cluster = None;
     let volumes = match &options.from_store {
         Some(store) => {
             runtime().block_on(copy_store(store, options.volumes.as_deref().unwrap_or(&[0]), add))?
         }
-        None => copy_cluster(&options.address.connect()?, &step, &mut add)?,
+        None => copy_cluster(cluster.insert(options.address.connect()?), &step, &mut add)?,
     };
     let size = file.finish().with_context(cannot_write)?;
+    if let Some(cluster) = cluster {
+        // The backup is good either way. A volume that is not told keeps an older backup's chunks for longer.
+        volumes.iter().for_each(|&volume| drop(keep_chunks(&cluster, volume, true)));
+    }
     step.end();
     let (count, to) = (plural(volumes.len() as u64, "volume"), options.to.display());
     let text = format!(
@@ -71,10 +76,22 @@ fn copy_cluster(cluster: &Cluster, step: &Step, mut add: impl FnMut(Part) -> Res
     add(table)?;
     for &volume in &volumes {
         step.report(format!("volume {volume}"));
-        read_log(cluster, volume, |page| add(Part::Volume(volume, page)))
+        keep_chunks(cluster, volume, false)
+            .and_then(|()| read_log(cluster, volume, |page| add(Part::Volume(volume, page))))
+            .and_then(|()| keep_chunks(cluster, volume, false))
             .with_context(|| format!("cannot copy volume {volume}"))?;
     }
     Ok(volumes)
+}
+
+/// Asks the volume to keep the chunks that the backup names, when writes replace them.
+fn keep_chunks(cluster: &Cluster, volume: u32, is_complete: bool) -> Result<()> {
+    let (leader, request) =
+        (cluster.meta(&cluster.status()?, volume)?, Request::KeepForBackup { is_complete });
+    match leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT) {
+        Err(catena_wire::Error::Unsupported { .. }) => Ok(()),
+        outcome => Ok(outcome?.map(drop)?),
+    }
 }
 
 /// Copies the chain table too, if the store has it.

@@ -34,8 +34,8 @@ pub struct Options {
     /// List every drive
     #[arg(long)]
     drives: bool,
-    /// First wait until every chain has all its copies, a meta server leads and none is still loading, as after a
-    /// restart
+    /// First wait until every chain has all its copies, a meta server leads each volume and none is still loading,
+    /// as after a restart
     #[arg(long)]
     wait: bool,
     /// Print only the paths of the files that had data on abandoned chains, one on each line
@@ -88,7 +88,7 @@ fn await_health(cluster: &Cluster) {
         step.report(status.as_ref().map_or_else(|error| format!("{error:#}"), progress));
         if !status.is_ok_and(|status| {
             status.is_fully_replicated()
-                && status.metas.iter().any(|meta| meta.term.is_some())
+                && volumes(&status).is_ok_and(|volumes| volumes.iter().all(|&it| is_led(&status, it)))
                 && !status.releases.nodes.iter().any(|node| node.up && node.is_loading)
         }) {
             since = Instant::now();
@@ -96,6 +96,10 @@ fn await_health(cluster: &Cluster) {
         std::thread::sleep(Duration::from_millis(250));
     }
     step.end();
+}
+
+fn is_led(status: &Status, volume: u32) -> bool {
+    status.metas.iter().any(|meta| meta.volume == volume && meta.term.is_some())
 }
 
 impl Report {
@@ -132,8 +136,8 @@ fn search(
         return Ok(());
     }
     let began = Instant::now();
-    for volume in volumes(status)? {
-        let leader = cluster.meta(status, volume)?;
+    let leaders = volumes(status)?.into_iter().map(|volume| Ok((volume, cluster.meta(status, volume)?)));
+    for (volume, leader) in leaders.collect::<Result<Vec<_>>>()? {
         let mut page = Some(None);
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());

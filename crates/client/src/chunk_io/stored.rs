@@ -3,8 +3,12 @@
 //! [`ChunkIo`](super::ChunkIo) accepts nothing else. So every read finds a chunk under the inode that created it, and
 //! no patch reaches a frozen chunk.
 
+use std::ops::Range;
+
 use catena_types::{ChainId, ChunkId, InodeId, Origins, Place};
 use catena_wire::meta::InodeInfo;
+
+use crate::{Error, Result};
 
 /// A chunk that a layout names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,11 +34,21 @@ impl StoredChunk {
 pub(crate) struct FrozenChunks {
     below: u64,
     origins: Origins,
+    /// See [`InodeInfo::lost`].
+    lost: Vec<(u64, u64)>,
 }
 
 impl FrozenChunks {
     pub fn of(info: &InodeInfo) -> Self {
-        Self { below: info.frozen_below, origins: info.origins.clone() }
+        Self { below: info.frozen_below, origins: info.origins.clone(), lost: info.lost.clone() }
+    }
+
+    /// Fails if a restore found any of these bytes lost. Their chunk would give zeros for them.
+    pub fn check_not_lost(&self, bytes: &Range<u64>) -> Result<()> {
+        if self.lost.iter().any(|&(start, end)| start.max(bytes.start) < end.min(bytes.end)) {
+            return Err(Error::io("these bytes were lost before the volume was restored from a backup"));
+        }
+        Ok(())
     }
 
     pub fn locate(&self, file: InodeId, index: u64, place: Place) -> StoredChunk {

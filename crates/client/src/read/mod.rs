@@ -45,7 +45,7 @@ impl Client {
             Cached::Nothing => core.read_to_end(&file, state, offset, into),
             Cached::LeaseEnded => Ok(None),
         };
-        core.under_lease(&file, attempt).map_err(Error::for_open_file)
+        core.under_lease(&file, &wanted.range, attempt).map_err(Error::for_open_file)
     }
 
     /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes.
@@ -68,7 +68,7 @@ impl Client {
             }
             Cached::LeaseEnded => Ok(None),
         };
-        core.under_lease(&file, attempt).map_err(Error::for_open_file)
+        core.under_lease(&file, &wanted.range, attempt).map_err(Error::for_open_file)
     }
 }
 
@@ -82,7 +82,8 @@ enum Cached {
 impl Core {
     /// Reads from the chains, whatever the cache holds.
     pub fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
-        self.under_lease(file, |state| self.read_to_end(file, state, offset, into))
+        let range = offset..offset.saturating_add(into.len() as u64);
+        self.under_lease(file, &range, |state| self.read_to_end(file, state, offset, into))
     }
 
     /// Repeats `attempt` until an attempt has begun and ended under the same lease. `attempt` returns `None` if it saw
@@ -90,6 +91,7 @@ impl Core {
     fn under_lease<T>(
         self: &Arc<Self>,
         file: &OpenFile,
+        range: &Range<u64>,
         mut attempt: impl FnMut(&mut Guard<'_>) -> Result<Option<T>>,
     ) -> Result<T> {
         let inode = &file.inode;
@@ -100,6 +102,7 @@ impl Core {
             file.check_reads(&state)?;
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
+            state.frozen.check_not_lost(range)?;
             let (lease_generation, began) = (state.lease_generation, Moment::now());
             state.readers_awaited_until = state.readers_awaited_until.max(began + awaited);
             state.readers += 1;

@@ -5,6 +5,7 @@
 //! | Record | What the successor does with it |
 //! |---|---|
 //! | [`SavedSession`] | Takes over the volume's session, so that nobody waits for the old one to expire. |
+//! | [`SavedEra`] | Fails the handles that are open for writing, if the volume has been restored meanwhile. |
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
@@ -65,8 +66,11 @@ impl Core {
     /// Restores what predecessors have left in the recovery table. The sessions start last, because each claims the open
     /// files and the locks as soon as it joins.
     pub fn recover(self: &Arc<Self>) -> Result<()> {
+        let mut eras = Saved::<SavedEra>::inherit(&self.recovery)?;
         for saved in Saved::<SavedSession>::inherit(&self.recovery)? {
-            let identity = Identity::succeeding(&self.recovery, saved, self.is_mount);
+            let era = eras.extract_if(.., |era| era.volume == saved.volume).next();
+            let mut identity = Identity::succeeding(&self.recovery, saved, self.is_mount);
+            identity.era = era;
             self.sessions.get_or_start(identity.volume, || Ok(Session::new(identity).into()))?;
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));

@@ -6,7 +6,7 @@
 use std::ops::Deref;
 
 use catena_recovery::{Kind, Record, RecoveryTable};
-use catena_types::{ClientId, InodeId};
+use catena_types::{ClientId, Era, InodeId};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,13 @@ pub(crate) struct SavedSession {
     pub volume: u16,
     /// Oldest first.
     pub clients: Vec<ClientId>,
+}
+
+/// The era that a volume was in when its files were opened.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedEra {
+    pub volume: u16,
+    pub era: Era,
 }
 
 /// No handle has had a higher number.
@@ -113,6 +120,10 @@ impl Value for SavedFile {
 
 impl Value for SavedLock {
     const KIND: Kind = Kind(5);
+}
+
+impl Value for SavedEra {
+    const KIND: Kind = Kind(6);
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,10 +7,10 @@
 //! its locks are lost.
 
 use catena_recovery::RecoveryTable;
-use catena_types::ClientId;
+use catena_types::{ClientId, Era};
 use catena_wire::meta::{MAX_PREDECESSORS, MOUNT_BIT, VolumeId};
 
-use crate::recovery::{Saved, SavedSession, warn_if_unsaved};
+use crate::recovery::{Saved, SavedEra, SavedSession, warn_if_unsaved};
 
 /// One session's identity, and its record in the recovery table.
 pub(crate) struct Identity {
@@ -23,6 +23,8 @@ pub(crate) struct Identity {
     is_mount: bool,
     recovery: RecoveryTable,
     saved: Option<Saved<SavedSession>>,
+    /// The volume's era at the last join.
+    pub era: Option<Saved<SavedEra>>,
 }
 
 impl Identity {
@@ -52,6 +54,7 @@ impl Identity {
             is_mount,
             recovery: recovery.clone(),
             saved,
+            era: None,
         };
         identity.renew();
         identity
@@ -66,7 +69,8 @@ impl Identity {
     }
 
     /// A join has succeeded, so the predecessors' sessions have ended.
-    pub fn record_joined(&mut self) {
+    pub fn record_joined(&mut self, era: Era) {
+        warn_if_unsaved(Saved::set(&mut self.era, &self.recovery, SavedEra { volume: self.volume.0, era }));
         self.has_taken_over = true;
         self.save();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use catena_types::{ClientId, FormatLevel, Moment};
+use catena_types::{ClientId, Epoch, Era, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
     self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
@@ -38,6 +38,9 @@ pub(crate) trait LeaseHolder {
 
     /// Meta has ended the session, and forgotten all its leases and locks. The volume may even have been restored.
     fn end_session(&self, volume: VolumeId);
+
+    /// The volume has been restored from a backup, so even what its writers had synced may be gone.
+    fn fail_writers(&self, volume: VolumeId);
 
     /// The cluster's format level, as last heard.
     fn format_level(&self) -> FormatLevel;
@@ -158,7 +161,12 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             let sent = Moment::now();
             Ok((self.send_claims(floor, claims, appends)?, sent))
         })?;
-        self.session.identity.lock().record_joined();
+        // Serials and epochs come from one counter.
+        let era = Era::of_epoch(Epoch(joined.join_serial.0));
+        if self.session.identity.lock().era.as_ref().is_some_and(|saved| saved.era < era) {
+            self.holder.fail_writers(self.session.volume);
+        }
+        self.session.identity.lock().record_joined(era);
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }

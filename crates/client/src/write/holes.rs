@@ -55,6 +55,7 @@ impl Core {
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
+            state.frozen.check_not_lost(&range)?;
             if let Some(allocated_bytes) = state.missing_quota_to_punch(&range) {
                 quota::ask(inode, &mut state, allocated_bytes)?;
             } else if let Some(outcome) =

@@ -268,8 +268,12 @@ impl Core {
             self.lease(&file.inode, state, write.want)?;
             file.check_writes(state)?;
             let position = write.position;
+            let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
+            if let Some(offset) = position.offset().filter(|_| !is_uncertain) {
+                state.frozen.check_not_lost(&(offset..offset.saturating_add(write.bytes.len() as u64)))?;
+            }
             let offset = match position {
-                Position::FromKernel(kernel_offset) if !kernel_offset.is_certain(state) => {
+                Position::FromKernel(kernel_offset) if is_uncertain => {
                     write.position = match Guard::unlocked(state, kernel_offset.write_kind) {
                         WriteKind::Offset => Position::At(kernel_offset.offset),
                         WriteKind::Append => Position::AnyEnd,

@@ -25,7 +25,7 @@ pub struct VolumeState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChunkStatus {
     Named,
-    /// It may yet be published, is about to be deleted, or is kept after a restore.
+    /// It may yet be published, is about to be deleted, or is kept for a backup or after a restore.
     AccountedFor,
     Orphaned,
     Stray,
@@ -109,6 +109,7 @@ impl VolumeState {
             ChunkStatus::Named
         } else if is_open
             || self.with_garbage.contains(&inode)
+            || self.tree.is_kept_for_backups(chunk)
             || inode < self.volume.inode(self.tree.spared_below)
         {
             ChunkStatus::AccountedFor

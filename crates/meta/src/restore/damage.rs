@@ -2,15 +2,18 @@
 //!
 //! A chunk that has been deleted needs no help: reading it is an error. But a chunk that has been
 //! *shortened*, by a truncation after the backup, would read as zeros, just as the end of a sparse chunk
-//! does. The two differ in that a chunk is shortened only behind a new fence.
+//! does. The two differ in that a chunk is shortened only behind a new fence. The file's record then lists the bytes
+//! that the chunk lacks, and the rest of the chunk stays readable.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use catena_chunk_client::{ChunkClient, Deadline, Error, Outcome, Piece};
 use catena_types::{
-    CHUNK_BYTES, ChainId, ChunkId, Epoch, InodeId, Layout, Operation, Patch, Payload, Place, Refusal, Run,
+    CHUNK_BYTES, ChainId, ChunkId, Epoch, Feature, InodeId, Layout, Operation, Patch, Payload, Place,
+    Refusal, Run,
 };
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::MAX_LISTED;
@@ -40,14 +43,44 @@ pub fn find_damage(
     let shortened =
         shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
 
-    let missing = search.expected.unseen().into_iter().map(|(_, chunk)| chunk);
-    let damaged = BTreeSet::from_iter(missing.chain(shortened.iter().map(|&(_, chunk)| chunk)));
+    let mut damaged = BTreeSet::from_iter(search.expected.unseen().into_iter().map(|(_, chunk)| chunk));
+    damaged.extend(shortened.iter().map(|it| it.chunk).chain(chunks_with_lost_bytes(tree)));
     let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
-    for (chain, ChunkId { inode, index, .. }) in shortened {
+    shortened.into_iter().for_each(|shortened| record_loss(tree, shortened));
+    Ok(paths)
+}
+
+/// A chunk that lacks some of its file's bytes.
+#[derive(Clone)]
+struct Shortened {
+    chain: ChainId,
+    chunk: ChunkId,
+    lost: Range<u64>,
+}
+
+fn record_loss(tree: &mut Tree, Shortened { chain, chunk: ChunkId { inode, index, .. }, lost }: Shortened) {
+    if tree.format_level.allows(Feature::LostRanges) {
+        let mut record = tree.inodes[&inode].record.clone();
+        record.set_detail(true, [record.lost(), vec![lost]].concat());
+        tree.apply(Change::Inode { inode, record: Some(record) });
+    } else {
         let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
         tree.apply(Change::Layout { inode, unbound: 0..0, bound });
     }
-    Ok(paths)
+}
+
+/// The chunks in which an earlier restore found bytes lost.
+fn chunks_with_lost_bytes(tree: &Tree) -> Vec<ChunkId> {
+    let live =
+        tree.inodes.iter().map(|(inode, file)| (inode, &file.record, &file.layout, tree.origins(inode)));
+    let versions = tree.snapshots.versions.iter();
+    let preserved = versions.map(|(&(inode, _), it)| (inode, &it.record, &it.layout, it.origins.clone()));
+    let mut chunks = Vec::new();
+    for (inode, record, layout, origins) in live.chain(preserved) {
+        let indexes = record.lost().into_iter().map(|bytes| bytes.start / u64::from(CHUNK_BYTES));
+        chunks.extend(indexes.filter_map(|index| Some(origins.chunk(inode, layout.place(index)?, index))));
+    }
+    chunks
 }
 
 struct DamageSearch<'a> {
@@ -60,7 +93,7 @@ struct DamageSearch<'a> {
 
 impl DamageSearch<'_> {
     /// Notes the chain's chunks as seen, and returns those that have been shortened.
-    fn search(&self, chain: ChainId) -> Result<Vec<(ChainId, ChunkId)>, Error> {
+    fn search(&self, chain: ChainId) -> Result<Vec<Shortened>, Error> {
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut of_file, mut shortened) = (Vec::<ChunkId>::new(), Vec::new());
         while after.is_some_and(|chunk| chunk.inode <= self.volume.last_inode()) {
@@ -78,7 +111,8 @@ impl DamageSearch<'_> {
                     && self.was_fenced_since(chain, chunk.inode)?
                 {
                     for &chunk in &of_file {
-                        shortened.extend(self.is_short(chain, chunk)?.then_some((chain, chunk)));
+                        let lost = self.lost_bytes(chain, chunk)?;
+                        shortened.extend(lost.map(|lost| Shortened { chain, chunk, lost }));
                     }
                 }
             }
@@ -106,13 +140,28 @@ impl DamageSearch<'_> {
         }
     }
 
-    fn is_short(&self, chain: ChainId, chunk: ChunkId) -> Result<bool, Error> {
-        let rest = self.tree.inodes[&chunk.inode].record.size - chunk.index * u64::from(CHUNK_BYTES);
-        let (last, mut byte) = (rest.min(CHUNK_BYTES.into()) as u32 - 1, [0]);
-        match self.chunks.read(&mut [Piece::new(chain, chunk, last, &mut byte)], Deadline::within(TIMEOUT)) {
-            Ok(outcomes) => Ok(matches!(outcomes[..], [Outcome::Filled { bytes: 0, .. }])),
+    /// The bytes of the file that belong in the chunk, and are past its end.
+    fn lost_bytes(&self, chain: ChainId, chunk: ChunkId) -> Result<Option<Range<u64>>, Error> {
+        let start = chunk.index * u64::from(CHUNK_BYTES);
+        let length = (self.tree.inodes[&chunk.inode].record.size - start).min(CHUNK_BYTES.into()) as u32;
+        if self.has_byte(chain, chunk, length - 1)? {
+            return Ok(None);
+        }
+        // Reading the whole chunk would fail if one block were corrupt.
+        let (mut low, mut high) = (0, length - 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if self.has_byte(chain, chunk, middle)? { (middle + 1, high) } else { (low, middle) };
+        }
+        Ok(Some(start + u64::from(low)..start + u64::from(length)))
+    }
+
+    fn has_byte(&self, chain: ChainId, chunk: ChunkId, offset: u32) -> Result<bool, Error> {
+        match self.chunks.read(&mut [Piece::new(chain, chunk, offset, &mut [0])], Deadline::within(TIMEOUT)) {
+            Ok(outcomes) => Ok(!matches!(outcomes[..], [Outcome::Filled { bytes: 0, .. }])),
             // Reading it is an error already.
-            Err(Error::Corrupt { .. }) => Ok(false),
+            Err(Error::Corrupt { .. }) => Ok(true),
             Err(error) => Err(error),
         }
     }

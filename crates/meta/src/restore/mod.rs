@@ -6,7 +6,9 @@
 //! - Every session is gone, and its lease has run out, before the store can be served from.
 //! - Bytes that have been lost since the backup read as an error (`damage`). Bytes that were added are
 //!   trimmed before a file grows.
-//! - No chunk that the backup does not know is deleted until the operator has finished the restore.
+//! - The storage servers refuse every writer of an earlier era before the store can be served from.
+//! - Every chunk of an earlier era is frozen for good, since a snapshot in another backup may have it.
+//! - No chunk of an earlier era is deleted until the operator has finished the restore.
 
 mod damage;
 
@@ -16,19 +18,22 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_chunk_client::ChunkClient;
 use catena_store::{Batch, Leader, Role, Store};
 use catena_types::heartbeat::Lineage;
-use catena_types::{Epoch, Era};
+use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lineage::{LineageGuard, read_lineage_id, write_lineage_id};
+use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
 use crate::log::{Group, Page, Reader, Writer, read_page};
-use crate::tree::{Change, Detail, Record, Tree};
+use crate::tree::{Change, Tree};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
 /// stopped.
 const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A storage server's lease, with a margin for clocks.
+const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
 
 /// A volume's state, rebuilt in memory from the pages of a backup.
 #[derive(Default)]
@@ -123,8 +128,10 @@ impl Image {
         sleep_until(leases_end).await;
 
         let mut tree = self.reader.into_tree();
+        tree.format_level = tree.format_level.max(format_level(&lineage_guard).await?);
         begin_anew(&mut tree, era);
         let damaged = tokio::task::block_in_place(|| damage::find_damage(&mut tree, volume, epoch, chunks))?;
+        freeze(&mut tree, era);
         write(&lineage_guard, &role, &tree, era, lineage_id).await?;
         Ok(Restored { files: tree.inodes.len() as u64, damaged })
     }
@@ -143,6 +150,11 @@ async fn new_era(lineage_guard: &LineageGuard<'_>, backup: Lineage) -> Result<Er
         Response::Refused(reason) => bail!("the manager refuses: {reason}"),
         _ => lineage_guard.era().await,
     }
+}
+
+async fn format_level(lineage_guard: &LineageGuard<'_>) -> Result<FormatLevel> {
+    let Response::Status(status) = lineage_guard.ask(&Request::Status).await? else { bail!(UNKNOWN_ANSWER) };
+    Ok(status.releases.format_level.check_known()?)
 }
 
 async fn await_meta_exit(lineage_guard: &LineageGuard<'_>) -> Result<()> {
@@ -174,14 +186,29 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.
     tree.gap_ends.clear();
+    // An older backup may name these chunks. The sweep finds them after the restore.
+    for number in Vec::from_iter(tree.garbage.keys().copied()) {
+        tree.apply(Change::Garbage { number, garbage: None });
+    }
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
         tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());
     for inode in Vec::from_iter(written.map(|(inode, _)| inode)) {
-        let record = Record { detail: Some(Detail::Restored.into()), ..tree.inodes[&inode].record.clone() };
+        let mut record = tree.inodes[&inode].record.clone();
+        record.set_detail(true, record.lost());
         let unbound = indexes(&(0..record.size)).end..u64::MAX;
         tree.apply(Change::Inode { inode, record: Some(record) });
         tree.apply(Change::Layout { inode, unbound, bound: Default::default() });
+    }
+}
+
+/// Below the level of snapshots, no backup has one.
+fn freeze(tree: &mut Tree, era: Era) {
+    if tree.format_level.allows(Feature::Snapshots) {
+        let written = tree.inodes.iter().filter(|(_, file)| !file.layout.is_empty());
+        for inode in Vec::from_iter(written.map(|(inode, _)| inode)) {
+            tree.apply(Change::FrozenBelow { inode, below: Some(era.first_epoch().0) });
+        }
     }
 }
 
@@ -197,6 +224,8 @@ async fn write(
         role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
     let revision = write_log(&leader, tree, era).await?;
     lineage_guard.record(Lineage { lineage_id, revision }).await?;
+    // By then each storage server has learnt of the volume's era from a grant, or has no lease.
+    sleep(STORAGE_LEASE_ENDS_AFTER).await;
     write_lineage_id(&leader, lineage_id).await?;
     leader.resign().await;
     Ok(())

@@ -4,6 +4,7 @@
 //! So a tree can be rebuilt from any suffix of its history that contains one whole [`Rewrite`], however the
 //! rewrite's pages were interleaved with other changes.
 
+mod backups;
 mod frozen;
 mod inodes;
 mod members;
@@ -21,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ClientId, FormatLevel, InodeId, Layout};
+use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
@@ -83,8 +84,12 @@ pub struct Tree {
     pub garbage: BTreeMap<u64, Garbage>,
     pub snapshots: Snapshots,
     pub frozen: FrozenChunks,
+    pub backups: Backups,
+    /// By their first chunk. No two rows overlap.
+    pub replaced: BTreeMap<ChunkId, Replaced>,
     pub quota: Quota,
-    /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number.
+    /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number, and nothing deletes a
+    /// chunk of an earlier era.
     pub spared_below: u64,
     /// Says which features the volume may use, and so which changes its log may hold.
     pub format_level: FormatLevel,
@@ -167,6 +172,8 @@ impl Tree {
             Change::PreservedEntry { directory, cookie, last, link } => {
                 self.set_preserved_entry((directory, cookie, last), link);
             }
+            Change::Backups(backups) => self.set_backups(backups),
+            Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
             Change::Origins { inode, origins } => self.set_origins(inode, origins),
             Change::Retained { origin, retained } => self.set_retained(origin, retained),
             Change::FrozenBelow { inode, below } => {

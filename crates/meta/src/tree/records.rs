@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
+use catena_types::{ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
 use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub enum Detail {
     /// A file that has not been written since it came from a backup. Its chunks may have bytes past its size,
     /// and writers from before the restore have not been fenced.
     Restored,
+    /// A file with chunks that a restore found shortened. Reading or writing the `lost` bytes is an error, until a
+    /// truncation removes them. Needs `Feature::LostRanges`.
+    Damaged { lost: Vec<Range<u64>>, is_restored: bool },
 }
 
 impl Record {
@@ -62,15 +65,39 @@ impl Record {
     pub fn position(&self) -> Option<(InodeId, &[u8])> {
         match self.detail.as_deref()? {
             Detail::Position { parent, name } => Some((*parent, name)),
-            Detail::Target(_) | Detail::Restored => None,
+            _ => None,
         }
     }
 
     pub fn target(&self) -> Option<Bytes> {
         match self.detail.as_deref()? {
             Detail::Target(target) => Some(target.clone()),
-            Detail::Position { .. } | Detail::Restored => None,
+            _ => None,
         }
+    }
+
+    /// See [`Detail::Restored`].
+    pub fn is_restored(&self) -> bool {
+        matches!(self.detail.as_deref(), Some(Detail::Restored | Detail::Damaged { is_restored: true, .. }))
+    }
+
+    /// See [`Detail::Damaged`].
+    pub fn lost(&self) -> Vec<Range<u64>> {
+        if let Some(Detail::Damaged { lost, .. }) = self.detail.as_deref() {
+            lost.clone()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// For a file. It keeps only the lost bytes that are below the size.
+    pub fn set_detail(&mut self, is_restored: bool, mut lost: Vec<Range<u64>>) {
+        lost.iter_mut().for_each(|bytes| bytes.end = bytes.end.min(self.size));
+        lost.retain(|bytes| !bytes.is_empty());
+        self.detail = match lost.is_empty() {
+            true => is_restored.then(|| Detail::Restored.into()),
+            false => Some(Detail::Damaged { lost, is_restored }.into()),
+        };
     }
 }
 
@@ -226,6 +253,23 @@ impl Retained {
     }
 }
 
+/// What a volume knows of its backups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backups {
+    /// A backup may name the chunks of lower generations.
+    pub below: u64,
+    pub completed: u64,
+}
+
+/// Consecutive chunks of one generation that a file has replaced, and that a backup may name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaced {
+    /// The index after the last chunk.
+    pub end: u64,
+    /// How many backups had been completed by then.
+    pub after_backups: u64,
+}
+
 /// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -288,4 +332,8 @@ pub enum Change {
     Schedule { directory: InodeId, interval_seconds: u32, schedule: Option<StoredSchedule> },
     /// What a sync must know of a file's writers. Needs `Feature::StoredSyncStates`.
     SyncState { inode: InodeId, state: SyncState },
+    /// Also forgets the replaced chunks that no recent backup names. Needs `Feature::ChunksKeptForBackups`.
+    Backups(Backups),
+    /// The replaced chunks that begin with `first`. Needs `Feature::ChunksKeptForBackups`.
+    Replaced { first: ChunkId, replaced: Option<Replaced> },
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use catena_types::{ClientId, FormatLevel, InodeId, Layout};
+use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +23,14 @@ pub struct Rewrite {
 }
 
 /// Every segment of the log stores a pass's position. The first two stages are encoded as they were before there were
-/// snapshots, and only a volume that has had snapshots reaches the third.
+/// snapshots, and a later stage is stored only if its tables have rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 enum Stage {
     #[default]
     SmallTables,
     LargeTables,
     Snapshots(Box<SnapshotCursors>),
+    Replaced(Cursor<ChunkId>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,7 +75,14 @@ impl Rewrite {
                 small_tables(tree)
             }
             Stage::LargeTables => self.step_in_large_tables(tree),
-            Stage::Snapshots(cursors) => Vec::from_iter(cursors.step(tree)),
+            Stage::Snapshots(cursors) => cursors.step(tree).map(|change| vec![change]).unwrap_or_else(|| {
+                self.stage = Stage::Replaced(Cursor::Start);
+                self.step(tree)
+            }),
+            Stage::Replaced(cursor) => {
+                let row = cursor.advance(&tree.replaced);
+                Vec::from_iter(row.map(|(first, &row)| Change::Replaced { first, replaced: Some(row) }))
+            }
         }
     }
 
@@ -115,6 +123,7 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     ];
     changes
         .extend((tree.format_level > FormatLevel::FIRST).then_some(Change::FormatLevel(tree.format_level)));
+    changes.extend((tree.backups.below > 0).then_some(Change::Backups(tree.backups)));
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
     }

@@ -18,6 +18,7 @@ const MEMBER_PAGE_BYTES: u64 = 24;
 const FROZEN_BOUND_BYTES: u64 = 16;
 const ORIGIN_BYTES: u64 = 24;
 const RETAINED_BYTES: u64 = 24;
+const REPLACED_BYTES: u64 = 24;
 /// What a version takes besides the inode or the entry that it preserves.
 const VERSION_BYTES: u64 = 8;
 
@@ -76,6 +77,10 @@ impl Totals {
 
     pub(super) fn of_frozen_bound() -> Self {
         Self::of_row(FROZEN_BOUND_BYTES, 0)
+    }
+
+    pub(super) fn of_replaced() -> Self {
+        Self::of_row(REPLACED_BYTES, 0)
     }
 
     pub(super) fn of_origins(origins: &Origins) -> Self {

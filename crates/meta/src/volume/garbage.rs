@@ -8,11 +8,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChunkId, ClientId, InodeId, Layout, Moment, Place};
+use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
 use catena_wire::meta::Serial;
 
 use super::Volume;
-use crate::tree::{Change, Garbage, Tree};
+use crate::tree::{Backups, Change, Garbage, Tree};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
@@ -121,7 +121,7 @@ impl Volume {
         // operator may still want their chunks.
         let known =
             [self.tree.spared_below, self.tree.next_number].map(|number| self.settings.volume.inode(number));
-        if !(known[0]..known[1]).contains(&inode) {
+        if !(known[0]..known[1]).contains(&inode) || self.tree.is_kept_for_backups(chunk) {
             return false;
         }
         let place = Place { generation, chain };
@@ -160,8 +160,37 @@ impl Volume {
         }
     }
 
-    /// For chunks that `inode` created, and that no layout names or ever will.
-    pub(super) fn add_garbage(&mut self, inode: InodeId, chunks: Layout) {
+    /// From now on, a backup may name any chunk that exists.
+    pub(super) fn keep_for_backup(&mut self, is_complete: bool) {
+        if self.tree.format_level.allows(Feature::ChunksKeptForBackups) {
+            let completed = self.tree.backups.completed + u64::from(is_complete);
+            self.change(Change::Backups(Backups { below: self.serial + 1, completed }));
+        }
+    }
+
+    /// For chunks that the live file is about to replace with others.
+    pub(super) fn discard_replaced(&mut self, inode: InodeId, chunks: Layout) {
+        for run in chunks.runs() {
+            let origin = self.tree.origins(inode).inode(inode, run.generation);
+            let changes = self.tree.replacement(origin, run.generation, run.indexes.clone());
+            changes.into_iter().for_each(|change| self.change(change));
+        }
+        self.discard(inode, chunks);
+    }
+
+    /// For chunks that `inode` created, and that no layout names or ever will. Those that a backup may name are left to
+    /// the sweep. During a restore, that is every chunk of an earlier era.
+    pub(super) fn add_garbage(&mut self, inode: InodeId, mut chunks: Layout) {
+        let spared_below = Era::of_number(self.tree.spared_below).first_epoch().0;
+        for run in chunks.runs().to_vec() {
+            if run.generation < spared_below {
+                chunks.unbind(run.indexes);
+                continue;
+            }
+            for (first, row) in self.tree.replaced_in(inode, run.generation, run.indexes.clone()) {
+                chunks.unbind(first.index.max(run.indexes.start)..row.end.min(run.indexes.end));
+            }
+        }
         if !chunks.is_empty() {
             let number = self.next_number();
             self.change(Change::Garbage { number, garbage: Some(Garbage { inode, chunks }) });

@@ -351,6 +351,7 @@ impl Volume {
                 .filter(|_| !Bug::FrozenChunkPatched.is_on())
                 .map_or(0, |_| self.tree.frozen_below(inode)),
             origins: self.tree.origins(inode),
+            lost: pairs(stored.record.lost()),
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             is_owner_synced: self.sync_state(inode).is_owner_synced,
         }
@@ -405,4 +406,9 @@ pub fn attributes(record: &Record, chunks: u64, gaps_end: u64) -> Attributes {
         changed,
         has_xattrs: record.has_xattrs,
     }
+}
+
+/// Ranges as a message has them.
+pub(super) fn pairs(ranges: Vec<Range<u64>>) -> Vec<(u64, u64)> {
+    ranges.into_iter().map(|range| (range.start, range.end)).collect()
 }

@@ -13,7 +13,7 @@ use catena_wire::meta::Error;
 
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Output, Time, Volume};
-use crate::tree::{Change, Detail, Taint};
+use crate::tree::{Change, Taint};
 
 /// Work on one file's chunks, which the volume's caller carries out on the chains.
 #[derive(Clone, Debug)]
@@ -183,10 +183,8 @@ impl Volume {
     /// Succeeds once the file's taint is less than `intolerable`. Until then it recalls leases and starts a
     /// repair job.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
-        if intolerable == Taint::DirtyTail
-            && self.tree.inodes[&inode].record.detail.as_deref() == Some(&Detail::Restored)
-        {
-            self.update(inode, |record| record.detail = None);
+        if intolerable == Taint::DirtyTail && self.tree.inodes[&inode].record.is_restored() {
+            self.update(inode, |record| record.set_detail(false, record.lost()));
             self.add_taint(inode, Taint::Suspect);
         }
         if self.tree.taint(inode) < intolerable {

@@ -87,7 +87,7 @@ pub const TICK: Duration = Duration::from_millis(25);
 
 /// A term's serials and epochs start at its number shifted left by this, so no two leaders use the same
 /// values.
-const TERM_SHIFT: u32 = 40;
+const TERM_SHIFT: u32 = Epoch::TERM_SHIFT;
 /// Lower numbers are reserved for the root inode and for the cookies of `.` and `..`.
 const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
 
@@ -267,6 +267,10 @@ impl Volume {
             Request::Layout(inode) => self.reply_when_durable(ticket, self.tree.published_layout(inode)),
             Request::FinishRestore => {
                 self.change(Change::SparedBelow(0));
+                self.reply_when_durable(ticket, Ok(Reply::Done));
+            }
+            Request::KeepForBackup { is_complete } => {
+                self.keep_for_backup(is_complete);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             // `Leadership` answers these before they reach the volume.

@@ -241,7 +241,7 @@ impl Volume {
             let old = layout.slice(run.indexes.clone());
             old.runs().iter().filter(|old| old.generation != run.generation).cloned().collect::<Vec<_>>()
         };
-        self.discard(inode, bound.runs().iter().flat_map(replaced).collect());
+        self.discard_replaced(inode, bound.runs().iter().flat_map(replaced).collect());
         if !bound.is_empty() {
             self.change(Change::Layout { inode, unbound: 0..0, bound });
         }
@@ -270,6 +270,12 @@ impl Volume {
         }
         self.truncate_gaps(inode, size);
         self.truncate(inode, size);
+        if !self.tree.inodes[&inode].record.lost().is_empty() {
+            self.update(inode, |record| {
+                record.size = size;
+                record.set_detail(record.is_restored(), record.lost());
+            });
+        }
         if size < old_size && self.tree.boundary(inode, size).is_some() {
             self.add_taint(inode, Taint::DirtyTail);
         }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
 use catena_types::heartbeat::{Grant, Lineage, VolumeLineages};
-use catena_types::{Chain, ChainId, FormatLevel, TargetId};
+use catena_types::{Chain, ChainId, Era, FormatLevel, Operation, TargetId, Write};
+use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
 use crate::target::involves;
@@ -58,6 +59,15 @@ impl LineageGuard {
     /// Merges what this drive knows of the volumes into `volumes`.
     pub fn report_volumes(&self, volumes: &mut VolumeLineages) {
         volumes.merge(&self.latest.lock().volumes);
+    }
+
+    /// Whether the write's volume has been restored since its writer got its epoch. That fences every file at once.
+    pub fn is_from_before_restore(&self, write: &Write) -> bool {
+        // No chunk has generation zero. A restore sends this write to learn of the file's own fence.
+        let changes_nothing =
+            write.chunk.generation == 0 && matches!(write.operation, Operation::Patch { create: false, .. });
+        let era = self.latest.lock().volumes.era(VolumeId::of(write.chunk.inode).0.into());
+        Era::of_epoch(write.epoch) < era && !changes_nothing
     }
 
     pub fn format_level(&self) -> FormatLevel {

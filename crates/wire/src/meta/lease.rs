@@ -115,6 +115,10 @@ pub struct InodeInfo {
     /// Says which of the layout's chunks are stored under another inode's number.
     #[serde(default)]
     pub origins: Origins,
+    /// The start and the end of each range of bytes that a restore found lost, inside chunks that still exist. A call
+    /// that reads or writes any of them must fail.
+    #[serde(default)]
+    pub lost: Vec<(u64, u64)>,
     /// A [`Sync`](super::Operation::Sync) would report dropped writes. Under `Cached` or `Owned`, no other client's
     /// writes can make this true.
     #[serde(default)]

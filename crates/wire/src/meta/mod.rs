@@ -190,6 +190,12 @@ pub enum Request {
     },
     /// As `Call`, but answered with [`Reply::Positioned`].
     CallAsWitness(Call),
+    /// Says that a backup may name any of the volume's present chunks, so that those which writes replace are kept.
+    /// Admins only. Answered by `Done`.
+    KeepForBackup {
+        /// The backup has been saved, so the chunks of an older one may go.
+        is_complete: bool,
+    },
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy

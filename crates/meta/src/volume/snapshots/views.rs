@@ -10,7 +10,7 @@ use catena_wire::meta::{Error, InodeInfo, Kind, LeaseMode, PagedView, Serial, Vi
 
 use crate::tree::for_message;
 use crate::volume::Volume;
-use crate::volume::grants::{MAX_UNASKED_RUNS, attributes};
+use crate::volume::grants::{MAX_UNASKED_RUNS, attributes, pairs};
 
 /// A page ends with the entry that takes it past this size. That keeps it out of the connections' budget for large frames.
 const PAGE_BYTES: usize = 56 << 10;
@@ -93,6 +93,7 @@ impl Volume {
             is_immutable: true,
             frozen_below: view.snapshot.frozen_below,
             origins: self.tree.origins_of_view(&view),
+            lost: pairs(view.record.lost()),
             has_dropped_writes: false,
             is_owner_synced: false,
         })

@@ -116,3 +116,33 @@ fn chunks_and_fences_last_until_the_file_its_snapshot_and_its_restored_copy_are_
         assert_eq!((rig.volume.usage().bytes, &rig.volume.tree.frozen), (0, &Default::default()));
     }
 }
+
+#[test]
+fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has_its_copy() {
+    for is_removed in [false, true] {
+        let mut rig = Rig::new();
+        let (inode, _, frozen) = frozen_file(&mut rig);
+        let back_up = |rig: &mut Rig| {
+            for is_complete in [false, true] {
+                rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+            }
+        };
+        back_up(&mut rig);
+        let owned = rig.info(A, acquire(inode, Want::Own));
+        rig.call(A, commit(&owned, CHUNK + 20, AfterCommit::Release)).unwrap();
+        delete_snapshot(&mut rig);
+        for number in 0..2 {
+            // Enough changes for the log to be rewritten.
+            (0..50).for_each(|name| _ = rig.make(ROOT, &format!("{number}-{name}"), Kind::File));
+            assert_eq!(rig.store.load().tree(), &rig.volume.tree);
+            back_up(&mut rig);
+            assert!(rig.garbage().is_empty() && !rig.volume.is_garbage(ChainId(1), frozen));
+        }
+        if is_removed {
+            remove(&mut rig, "file")
+        } else {
+            back_up(&mut rig)
+        }
+        assert!(rig.volume.is_garbage(ChainId(1), frozen));
+    }
+}

@@ -1,0 +1,68 @@
+//! The chunks that only a backup names.
+//!
+//! A write may replace a chunk with a copy, as it does with every frozen chunk. A backup names the old chunk, and a
+//! restore cannot tell the copy from a chunk that was written after a truncation. So the old chunk is kept, or one
+//! appended byte would cost a restore the whole chunk. The sweep deletes it once the recent backups are all newer than
+//! the copy, or the file no longer has a chunk there.
+
+use std::ops::Range;
+
+use catena_types::{ChunkId, InodeId};
+
+use super::{Backups, Change, Replaced, Totals, Tree, set_counted};
+
+/// Chunks are kept for this many of the latest complete backups.
+const PROTECTED_BACKUPS: u64 = 2;
+
+impl Tree {
+    /// The rows of replaced chunks that share a chunk with `indexes`, last first.
+    pub fn replaced_in(
+        &self,
+        inode: InodeId,
+        generation: u64,
+        indexes: Range<u64>,
+    ) -> impl Iterator<Item = (ChunkId, Replaced)> {
+        let chunk = |index| ChunkId { inode, generation, index };
+        let before_end = self.replaced.range(chunk(0)..chunk(indexes.end)).rev();
+        before_end.map(|(&first, &row)| (first, row)).take_while(move |(_, row)| row.end > indexes.start)
+    }
+
+    pub fn is_kept_for_backups(&self, ChunkId { inode, generation, index }: ChunkId) -> bool {
+        self.replaced_in(inode, generation, index..index.saturating_add(1)).next().is_some()
+            && self.files_using(inode).any(|(_, layout)| layout.place(index).is_some())
+    }
+
+    /// The changes that record these chunks as replaced now, if a backup may name them.
+    pub fn replacement(&self, inode: InodeId, generation: u64, mut indexes: Range<u64>) -> Vec<Change> {
+        if generation >= self.backups.below {
+            return Vec::new();
+        }
+        let (mut changes, after_backups) = (Vec::new(), self.backups.completed);
+        for (first, row) in
+            self.replaced_in(inode, generation, indexes.start.saturating_sub(1)..indexes.end + 1)
+        {
+            let overlaps = first.index < indexes.end && indexes.start < row.end;
+            if overlaps || row.after_backups == after_backups {
+                indexes = indexes.start.min(first.index)..indexes.end.max(row.end);
+                changes.push(Change::Replaced { first, replaced: None });
+            }
+        }
+        let first = ChunkId { inode, generation, index: indexes.start };
+        changes
+            .push(Change::Replaced { first, replaced: Some(Replaced { end: indexes.end, after_backups }) });
+        changes
+    }
+
+    /// A chunk that was replaced after backup N was complete may be in backup N + 1, which was under way.
+    pub(super) fn set_backups(&mut self, backups: Backups) {
+        self.backups = backups;
+        let oldest = backups.completed.saturating_sub(PROTECTED_BACKUPS);
+        for _ in self.replaced.extract_if(.., |_, row| row.after_backups < oldest) {
+            self.totals -= Totals::of_replaced();
+        }
+    }
+
+    pub(super) fn set_replaced(&mut self, first: ChunkId, replaced: Option<Replaced>) {
+        set_counted(&mut self.replaced, first, replaced, &mut self.totals, |_, _| Totals::of_replaced());
+    }
+}
