@@ -2,11 +2,15 @@
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use catena_wire::{Expiry, ExpiryWarner};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 #[derive(Clone, clap::Args)]
 #[group(skip)]
@@ -27,10 +31,15 @@ enum Format {
 }
 
 impl Options {
-    pub fn start(&self, is_node: bool) {
+    /// A server must go on answering when its log does not drain, so it writes through a [`LogQueue`].
+    pub fn start(&self, is_node: bool, is_server: bool) {
         let filter =
             EnvFilter::new(self.log_level.as_deref().unwrap_or(if is_node { "info" } else { "error" }));
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let writer = match is_server.then(LogQueue::start) {
+            Some(Ok(queue)) => BoxMakeWriter::new(Arc::new(queue)),
+            _ => BoxMakeWriter::new(std::io::stderr),
+        };
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
         let logger = logger.log_internal_errors(false);
         match self.log_format {
             Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
@@ -44,6 +53,49 @@ impl Options {
             Format::Text => drop(writeln!(std::io::stderr(), "catena: {error:#}")),
             Format::Json => tracing::error!("{error:#}"),
         }
+    }
+}
+
+const MAX_QUEUED_LINES: usize = 4096;
+const MAX_LOG_WAIT: Duration = Duration::from_millis(50);
+
+/// Passes lines to a thread that writes them. A caller waits until its line is written, so that an exit loses none. If
+/// that takes long, nobody waits until the log drains again, and the lines that do not fit in the queue are dropped.
+struct LogQueue {
+    lines: SyncSender<(Vec<u8>, SyncSender<()>)>,
+    is_stuck: Arc<AtomicBool>,
+}
+
+impl LogQueue {
+    fn start() -> std::io::Result<Self> {
+        let (lines, queued) = sync_channel(MAX_QUEUED_LINES);
+        let queue = Self { lines, is_stuck: Arc::default() };
+        let is_stuck = queue.is_stuck.clone();
+        let write_lines = move || {
+            for (line, written) in queued {
+                let _ = std::io::stderr().write_all(&line);
+                is_stuck.store(false, Ordering::Relaxed);
+                let _ = written.send(());
+            }
+        };
+        std::thread::Builder::new().name("log".into()).spawn(write_lines).map(|_| queue)
+    }
+}
+
+impl Write for &LogQueue {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        let (written, wait) = sync_channel(1);
+        if self.lines.try_send((line.to_vec(), written)).is_ok()
+            && !self.is_stuck.load(Ordering::Relaxed)
+            && wait.recv_timeout(MAX_LOG_WAIT).is_err()
+        {
+            self.is_stuck.store(true, Ordering::Relaxed);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
     }
 }
 

@@ -134,9 +134,9 @@ fn main() -> ExitCode {
         Err(error) => return fail(&error, BAD_SETTINGS),
     };
     let Arguments { command, logging, .. } = arguments;
-    let is_node =
-        matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_) | Command::Mount(_));
-    logging.start(is_node);
+    let is_server = matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_));
+    let is_node = is_server || matches!(command, Command::Mount(_));
+    logging.start(is_node, is_server);
     if is_node {
         abort_on_panic();
     }

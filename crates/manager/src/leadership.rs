@@ -10,7 +10,7 @@ use anyhow::{Context, bail};
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::heartbeat::Heartbeat;
-use catena_types::{FormatLevel, Moment};
+use catena_types::{ClusterId, FormatLevel, Moment};
 use catena_wire::manager::Response;
 use parking_lot::Mutex;
 use tracing::{debug, info, warn};
@@ -22,6 +22,7 @@ const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Raised by any change to the records that another release would misread.
 pub const FORMAT: u8 = 1;
+const CLUSTER_KEY: &str = "cluster";
 const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
 const FORMAT_LEVEL_KEY: &str = "record/format-level";
@@ -29,6 +30,7 @@ pub const CHAINS: &str = "record/chain/";
 
 pub struct Leadership {
     pub address: SocketAddr,
+    cluster: ClusterId,
     pub commits: Histogram,
     term: Mutex<Option<Term>>,
     standby: Mutex<StandbyLiveness>,
@@ -40,8 +42,14 @@ struct Term {
 }
 
 impl Leadership {
-    pub fn new(address: SocketAddr) -> Self {
-        Self { address, commits: Histogram::default(), term: Mutex::new(None), standby: Mutex::default() }
+    pub fn new(address: SocketAddr, cluster: ClusterId) -> Self {
+        Self {
+            address,
+            cluster,
+            commits: Histogram::default(),
+            term: Mutex::new(None),
+            standby: Mutex::default(),
+        }
     }
 
     /// Runs `act` if this process holds a valid leader lease now.
@@ -80,7 +88,11 @@ impl Leadership {
         let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.standby.lock()));
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
 
-        let outcome = self.lead(&leader).await;
+        let outcome = tokio::select! {
+            outcome = self.lead(&leader) => outcome,
+            never = leader.renew_while_working(|| drop(self.term.lock())) => match never {},
+            never = self.claim_store(&leader) => match never {},
+        };
         *self.term.lock() = None;
         if let Ok(reason) = outcome {
             bail!(reason);
@@ -94,7 +106,12 @@ impl Leadership {
         role.check_members().await?;
         // A manager that cannot read the records must not take the leadership from one that can.
         check_format(role).await?;
+        self.check_cluster(role).await?;
         let leader = role.campaign(&self.address.to_string()).await;
+        if let Err(error) = self.check_cluster(role).await {
+            leader.resign().await;
+            return Err(error);
+        }
         let mut records = load(role).await?;
         if !records.iter().any(|record| record.key() == Key::LineageId) {
             let mut first = vec![Record::LineageId(rand::random())];
@@ -107,6 +124,28 @@ impl Leadership {
             records.extend(first);
         }
         Ok(Some((leader, records)))
+    }
+
+    async fn check_cluster(&self, role: &Role) -> anyhow::Result<()> {
+        match role.get(CLUSTER_KEY.as_bytes()).await {
+            Some(stored) if stored != self.cluster.to_string().as_bytes() => bail!(
+                "the manager's store belongs to another cluster. Nothing has been changed. Start the manager with the \
+                 --store that this cluster last used"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records whose store this is, once this cluster's drives have shown that its chains are theirs. A store from an
+    /// earlier release has no such record, and another cluster's manager must not make one.
+    async fn claim_store(&self, leader: &Leader) -> Infallible {
+        while self.while_leading(|planner, _| planner.has_own_drives()) != Some(true) {
+            tokio::time::sleep(STANDBY_INTERVAL).await;
+        }
+        let mut batch = Batch::default();
+        batch.put(CLUSTER_KEY, self.cluster.to_string());
+        let _ = leader.commit(batch).await;
+        std::future::pending().await
     }
 
     async fn track_as_standby(&self) -> Infallible {

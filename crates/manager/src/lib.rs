@@ -136,7 +136,7 @@ async fn serve(
     endpoint: Endpoint,
     serve_http: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let leadership = Arc::new(Leadership::new(listener.address()));
+    let leadership = Arc::new(Leadership::new(listener.address(), endpoint.credentials.cluster()));
     let role = store.role("manager");
     let service = Arc::new(Service::new(leadership.clone(), role.clone()));
     serve_http(service.clone())?;

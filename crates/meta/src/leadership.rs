@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
@@ -43,6 +44,7 @@ pub struct Leadership {
     term: watch::Sender<Option<Arc<Term>>>,
     /// Where this server's last term ended. It is a witness too.
     last_position: Mutex<Option<LogPosition>>,
+    was_answered: AtomicBool,
     relay: Relay,
     metrics: Metrics,
 }
@@ -57,6 +59,7 @@ impl Leadership {
             settings,
             term,
             last_position: Mutex::default(),
+            was_answered: AtomicBool::new(false),
             relay,
             metrics: Metrics::default(),
         }
@@ -207,7 +210,12 @@ impl Leadership {
     }
 
     fn lineage_guard(&self) -> LineageGuard<'_> {
-        LineageGuard { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() }
+        LineageGuard {
+            volume: self.settings.volume,
+            role: &self.role,
+            manager: self.chunks.manager(),
+            was_answered: &self.was_answered,
+        }
     }
 
     /// Tells the manager where this server is, and whether it leads.

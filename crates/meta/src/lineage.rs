@@ -10,6 +10,7 @@
 //!   begins.
 //! - The manager hears only of revisions that are durable, so the true store is never behind it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -36,6 +37,9 @@ pub struct LineageGuard<'a> {
     pub volume: VolumeId,
     pub role: &'a Role,
     pub manager: &'a catena_wire::LeaderClient<Manager>,
+    /// Whether a manager has ever answered this process. From then on a rejection is an outage, as when credentials
+    /// have expired, and no longer a mistake in the settings.
+    pub was_answered: &'a AtomicBool,
 }
 
 impl LineageGuard<'_> {
@@ -126,10 +130,17 @@ impl LineageGuard<'_> {
 
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
         loop {
-            match self.manager.call(request, ATTEMPT_TIMEOUT, Instant::now() + 10 * ATTEMPT_TIMEOUT).await {
+            let outcome =
+                self.manager.call(request, ATTEMPT_TIMEOUT, Instant::now() + 10 * ATTEMPT_TIMEOUT).await;
+            let was_answered = self.was_answered.fetch_or(outcome.is_ok(), Ordering::Relaxed);
+            match outcome {
                 Ok(Response::NotYet) => {}
                 Ok(response) => return Ok(response),
-                Err(error) if error.is_permanent() => return Err(error.into()),
+                Err(error) if error.is_permanent() && !was_answered => return Err(error.into()),
+                Err(error) if error.is_permanent() => {
+                    tracing::warn!(%error, "waiting for a manager");
+                    sleep(ATTEMPT_TIMEOUT).await;
+                }
                 Err(error) => tracing::warn!(%error, "waiting for a manager; {CHECK_ADDRESSES}"),
             }
             sleep(RETRY_PAUSE).await;

@@ -153,6 +153,7 @@ impl Term {
         tokio::select! {
             () = self.leader.deposed() => {}
             () = self.tick_for_ever() => {}
+            never = self.leader.renew_while_working(|| drop(self.state.lock())) => match never {},
         }
     }
 

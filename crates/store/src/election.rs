@@ -36,6 +36,12 @@ const MAX_COUNTED_GAP: Duration = Duration::from_millis(150);
 /// Renewals that arrive but go unanswered would keep the standby out while the leader itself is not valid either.
 const MAX_UNHEARD: Duration = Duration::from_millis(350);
 
+/// An answer that takes longer leaves the leader invalid for part of the time, so it does not count as heard.
+pub const MAX_ROUND_TRIP: Duration = VALIDITY.saturating_sub(RENEWAL_INTERVAL);
+
+/// A leader whose work has made no progress for this long stops renewing, so that a standby can take over.
+pub const MAX_STUCK: Duration = Duration::from_secs(4);
+
 /// What a renewal writes. One term's renewal times are all from one clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RenewalTime {
@@ -61,7 +67,7 @@ impl LeaderLease {
         self.valid_until = self.valid_until.max(asked + VALIDITY);
     }
 
-    /// An answer from the store has arrived, and the term was still current in it.
+    /// An answer from the store has arrived within [`MAX_ROUND_TRIP`], and the term was still current in it.
     pub fn heard(&mut self, now: Moment) {
         self.heard_at = now;
     }

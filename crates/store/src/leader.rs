@@ -1,5 +1,6 @@
 //! The handle of an elected leader.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -8,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, watch};
 
-use crate::election::{LeaderLease, SILENCE};
+use crate::election::{LeaderLease, MAX_STUCK, RENEWAL_INTERVAL, SILENCE};
 use crate::{Backend, Batch, embedded, etcd};
 
 /// The term is over, for good. Forget all that was loaded under it, and campaign again.
@@ -34,6 +35,16 @@ impl LeaderState {
     }
 }
 
+/// When the leader's work last made progress. Renewals have their own thread, and would otherwise outlive a hang.
+#[derive(Default)]
+pub(crate) struct Progress(parking_lot::Mutex<Option<Moment>>);
+
+impl Progress {
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        self.0.lock().is_some_and(|last| now - last >= MAX_STUCK)
+    }
+}
+
 pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
 
 /// This process's leadership for one term. It is renewed by a thread of its own until the last clone is dropped.
@@ -49,6 +60,7 @@ pub struct Leader {
     committer: Arc<Mutex<Committer>>,
     pub(crate) outbid: Arc<AtomicBool>,
     pub(crate) saw_predecessor: bool,
+    pub(crate) progress: Arc<Progress>,
 }
 
 impl Leader {
@@ -66,6 +78,7 @@ impl Leader {
             committer: Arc::new(Mutex::new(committer)),
             outbid: Arc::default(),
             saw_predecessor: false,
+            progress: Arc::default(),
         }
     }
 
@@ -104,6 +117,16 @@ impl Leader {
     /// user's silence is no sign of its death.
     pub fn is_outbid(&self) -> bool {
         self.outbid.load(Ordering::Relaxed)
+    }
+
+    /// From now on, the term is renewed only while this future is polled and `step` returns. `step` should take the
+    /// locks that every request needs.
+    pub async fn renew_while_working(&self, step: impl Fn()) -> Infallible {
+        loop {
+            *self.progress.0.lock() = Some(Moment::now());
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            step();
+        }
     }
 
     pub fn is_deposed(&self) -> bool {

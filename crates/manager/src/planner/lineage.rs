@@ -71,6 +71,12 @@ impl Planner {
         })
     }
 
+    /// Whether a member of one of the chains has reported in this term.
+    pub fn has_own_drives(&self) -> bool {
+        let is_member = |id| self.fleet.targets.get(id).is_some_and(|target| target.usage.memberships > 0);
+        self.lineages.reported.keys().any(is_member)
+    }
+
     /// The numbers of all volumes that have a recorded lineage.
     pub fn volumes(&self) -> Vec<u32> {
         self.lineages.volumes.keys().copied().collect()

@@ -104,7 +104,8 @@ impl Image {
         replace: bool,
     ) -> Result<Restored> {
         let role = crate::role(store, volume);
-        let lineage_guard = LineageGuard { volume, role: &role, manager: chunks.manager() };
+        let lineage_guard =
+            LineageGuard { volume, role: &role, manager: chunks.manager(), was_answered: &false.into() };
         let (lineage_id, epoch) = if self.is_empty {
             let known = lineage_guard.known().await?.context("the cluster has never had that volume")?;
             (known.lineage_id, Epoch::default())

@@ -237,6 +237,7 @@ impl Role {
             Client::new(&self.cluster),
             move |asked, raft_term| role.renewal(&holder, asked, raft_term),
             state,
+            leader.progress.clone(),
         );
         leader
     }

@@ -4,6 +4,7 @@
 //! them. One starts every interval whether or not the last has been answered, so a slow disk under etcd
 //! costs nothing until a single write takes most of the validity.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
@@ -13,8 +14,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::client::Client;
 use super::messages::{self, Compact, Transaction, TransactionAnswer};
-use crate::election::{LeaderLease, RENEWAL_INTERVAL};
-use crate::leader::LeaderState;
+use crate::election::{LeaderLease, MAX_ROUND_TRIP, RENEWAL_INTERVAL};
+use crate::leader::{LeaderState, Progress};
 
 /// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
 /// gigabytes in a minute, and history counts against etcd's quota.
@@ -25,11 +26,12 @@ pub fn start(
     client: Client,
     renewal: impl Fn(Option<Moment>, Option<u64>) -> Transaction + Send + 'static,
     state: watch::Sender<LeaderState>,
+    progress: Arc<Progress>,
 ) {
     let run = move || {
         catena_wire::raise_priority();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state)),
+            Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state, &progress)),
             Err(error) => tracing::error!(
                 "giving up leadership, because the runtime for renewing it cannot be started: {error}"
             ),
@@ -43,6 +45,7 @@ async fn renew(
     client: &Client,
     renewal: &impl Fn(Option<Moment>, Option<u64>) -> Transaction,
     state: &watch::Sender<LeaderState>,
+    progress: &Progress,
 ) {
     let mut ticks = interval(RENEWAL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -54,20 +57,25 @@ async fn renew(
     while !state.is_closed() && *state.borrow() != LeaderState::Deposed {
         tokio::select! {
             _ = ticks.tick() => {
-                let renews_at = Some(Moment::now()).filter(|&now| leader_lease.may_renew(now));
+                let sent = Moment::now();
+                let renews_at = Some(sent).filter(|&now| leader_lease.may_renew(now) && !progress.is_stuck(now));
                 let request = renewal(renews_at, raft_term);
                 let member = client.preferred() + unanswered;
                 let attempt = client.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
-                attempts.spawn(async move { (renews_at, attempt.await) });
+                attempts.spawn(async move { (sent, renews_at, attempt.await) });
                 unanswered += 1;
             }
-            Some(Ok((renews_at, outcome))) = attempts.join_next() => match outcome {
+            Some(Ok((sent, renews_at, outcome))) = attempts.join_next() => match outcome {
                 Ok(TransactionAnswer { succeeded: true, header, .. }) => {
                     (unanswered, raft_term) = (0, Some(header.raft_term));
-                    leader_lease.heard(Moment::now());
+                    let now = Moment::now();
+                    if now - sent <= MAX_ROUND_TRIP {
+                        leader_lease.heard(now);
+                    }
                     match renews_at {
                         Some(asked) => leader_lease.renewed(asked),
-                        None => ticks.reset_immediately(),
+                        None if leader_lease.may_renew(now) && !progress.is_stuck(now) => ticks.reset_immediately(),
+                        None => {}
                     }
                     state.send_modify(|state| publish(state, leader_lease));
                     compactor.saw(client, header.revision);

@@ -124,6 +124,16 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
 }
 
 #[tokio::test]
+async fn a_standby_replaces_a_leader_whose_work_is_stuck() {
+    let etcd = Etcd::start(1);
+    let leader = timed("first term", etcd.store().role("manager").campaign("stuck")).await;
+    // Nothing polls it afterwards, as when all of the runtime's threads wait for one lock.
+    let _ = timeout(Duration::from_millis(10), leader.renew_while_working(|| {})).await;
+    assert_eq!(timed("failover", etcd.store().role("manager").campaign("standby")).await.term(), 2);
+    timed("deposing", leader.deposed()).await;
+}
+
+#[tokio::test]
 async fn a_renewal_that_was_overtaken_leaves_the_later_time() {
     let etcd = Etcd::start(1);
     let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, CandidateId(1), ""));
