@@ -7,6 +7,7 @@
 mod backups;
 mod frozen;
 mod inodes;
+mod leftovers;
 mod members;
 mod names;
 mod paths;

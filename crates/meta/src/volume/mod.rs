@@ -243,10 +243,22 @@ impl Volume {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
             volume.create_root();
         }
+        volume.drop_senseless_rows();
         volume.inherit_sessions();
         volume.inherit_write_epochs();
         volume.inherit_backlogs();
         volume
+    }
+
+    fn drop_senseless_rows(&mut self) {
+        loop {
+            let changes = self.tree.removal_of_senseless_rows();
+            if changes.is_empty() {
+                return;
+            }
+            tracing::error!(?changes, "the volume's log has rows that refer to nothing; dropping them");
+            changes.into_iter().for_each(|change| self.change(change));
+        }
     }
 
     /// Handles a request with full rights. The reply appears in [`Self::take_outputs`], now or later.

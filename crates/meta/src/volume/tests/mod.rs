@@ -12,6 +12,7 @@ mod proposals;
 mod quota;
 mod recovery;
 mod scale;
+mod senseless_logs;
 mod simulation;
 mod snapshots;
 mod syncs;
