@@ -9,9 +9,9 @@ directory, in about 1% of the tries. By reading, `access` can likewise use a map
 for this reason, but directories do not.
 
 **Fix.** Once another host has changed an inode's owners or mode, the mount repeats the kernel's check against the present mode, for every lookup,
-open, truncate by name and change to a directory. It takes the caller's groups and capabilities from `/proc`.
+open, truncate by name, use of an extended attribute and change to a directory. It takes the caller's groups and capabilities from `/proc`.
 
-The same short race remains where the kernel sends no request after its check (`access`, `chdir`), for extended attributes, and for a caller in another
+The same short race remains where the kernel sends no request after its check (`access`, `chdir`), and for a caller in another
 PID namespace if the new mode lets in the inode's group, because that caller's groups cannot be seen. Invalidating the kernel's attributes is no cure.
 `fuse_reverse_inval_inode` makes the kernel ignore the replies in flight, the new ones too, and keeps the old mode. Answering those with `ESTALE` would fail
 `fstat`, which sends the same request and is not repeated.

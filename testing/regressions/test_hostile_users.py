@@ -119,6 +119,19 @@ def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
     expect(not race_with_chmod(lab, may_search), "access went by the old mode")
 
 
+def test_a_former_owner_cannot_label_a_sticky_directory(lab):
+    lab.up()
+    here, there = lab.paths("directory")
+    there.mkdir()
+    there.chmod(0o1777)
+    os.chown(there, USER, USER)
+    directory = os.open(here, os.O_RDONLY)
+    assert in_process(os.setxattr, directory, "user.label", b"hers", user=USER).outcome(20) is None
+    os.chown(there, 0, 0)
+    outcome = in_process(os.removexattr, directory, "user.label", user=USER).outcome(20)
+    expect(isinstance(outcome, PermissionError), f"removexattr gives {outcome!r}")
+
+
 def test_groups_and_capabilities_still_count_after_another_hosts_chmod(lab):
     lab.up()
     here, there = lab.paths("directory")

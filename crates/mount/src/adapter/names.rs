@@ -17,7 +17,7 @@ use crate::kernel::nodes::Dentry;
 
 /// More entries than this in one reply would only be memory held.
 const MAX_LISTING_BYTES: usize = 64 << 10;
-const STICKY: u16 = 0o1000;
+pub(super) const STICKY: u16 = 0o1000;
 
 /// The kernel has applied the umask to `mode`.
 fn creator(header: InHeader, mode: u32) -> Creator {

@@ -4,16 +4,17 @@
 //! even an older one, and then checks against the old mode. The mount cannot see which replies were ignored. It only
 //! ever refuses what the present mode forbids, so the kernel's check still decides everything else.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use catena_client::{Owners, Ownership};
+use catena_client::{Kind, Owners, Ownership};
 use rustix::io::{Errno, Result};
 use rustix::thread::CapabilitySet;
 
+use super::names::STICKY;
 use super::{Adapter, ToErrno};
-use crate::fuse::Request;
 use crate::fuse::abi::{InHeader, OpenIn, SetattrIn, opcode, set};
 use crate::fuse::caller::{self, Rights};
+use crate::fuse::{Arguments, Request};
 
 const READ: u16 = 4;
 const WRITE: u16 = 2;
@@ -42,6 +43,9 @@ impl Adapter {
             {
                 WRITE
             }
+            opcode::GETXATTR | opcode::SETXATTR | opcode::REMOVEXATTR => {
+                return self.check_xattr(node, header, arguments);
+            }
             opcode::CREATE | opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => WRITE | SEARCH,
             opcode::LINK | opcode::UNLINK | opcode::RMDIR => WRITE | SEARCH,
             opcode::RENAME | opcode::RENAME2 => {
@@ -53,12 +57,41 @@ impl Adapter {
         self.check_mode(node, header, needed)
     }
 
+    /// Only the attributes under `user.` go by the mode. On a sticky directory only the owner may change them, which the
+    /// kernel checks before it fetches the owner.
+    fn check_xattr(&self, node: u64, header: InHeader, arguments: &mut Arguments) -> Result<()> {
+        if header.opcode != opcode::REMOVEXATTR {
+            arguments.take::<u64>()?;
+        }
+        if !arguments.name()?.starts_with(b"user.") {
+            return Ok(());
+        }
+        if header.opcode == opcode::GETXATTR {
+            return self.check_mode(node, header, READ);
+        }
+        if let Some((Ownership { kind: Kind::Directory, uid, gid, permissions }, _)) =
+            self.if_changed(node)?
+            && permissions & STICKY != 0
+            && header.uid != uid
+            && !caller::rights(header, Owners { uid, gid })
+                .is_some_and(|rights| rights.capabilities.contains(CapabilitySet::FOWNER))
+        {
+            return Err(Errno::PERM);
+        }
+        self.check_mode(node, header, WRITE)
+    }
+
+    /// If another host has changed the owners or the mode: the present ones, and when the mount saw the change.
+    fn if_changed(&self, node: u64) -> Result<Option<(Ownership, Instant)>> {
+        let Some(changed_at) = self.nodes.access_changed_at(node) else { return Ok(None) };
+        match self.client.ownership(self.nodes.inode(node)).errno() {
+            Err(Errno::NOENT | Errno::STALE) => Ok(None),
+            present => Ok(Some((present?, changed_at))),
+        }
+    }
+
     fn check_mode(&self, node: u64, header: InHeader, needed: u16) -> Result<()> {
-        let Some(changed_at) = self.nodes.access_changed_at(node) else { return Ok(()) };
-        let present = match self.client.ownership(self.nodes.inode(node)).errno() {
-            Err(Errno::NOENT | Errno::STALE) => return Ok(()),
-            present => present?,
-        };
+        let Some((present, changed_at)) = self.if_changed(node)? else { return Ok(()) };
         let allows = |shift: u16| present.permissions >> shift & needed == needed;
         let Ownership { uid, gid, .. } = present;
         let (as_member, as_stranger) =
