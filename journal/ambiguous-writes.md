@@ -65,8 +65,8 @@ A C program that does not repeat after `EINTR` gets an error where it used to su
 
 - At first an ambiguous write into a gap, or past the end, went to its offset. That misplaced appends, so it is
   [now refused once too](bugs/hidden-append-landed-in-the-wrong-place.md).
-- A refusal clears the offset for the retry. So a host that issues a plain write and an `RWF_APPEND` at the same offset at the same moment can have the append land there,
-  on bytes that it asked to overwrite. Likewise, its own ambiguous asynchronous writes during a long asynchronous append can clear the later parts of that append.
+- A refusal clears the offset for the retry, though [no longer for requests sent before it](bugs/hidden-caller-races-with-a-refusal-or-a-truncate.md).
+  A host's own ambiguous asynchronous writes during a long asynchronous append can clear the later parts of that append.
 - Before Linux 6.13 a request holds 256 pages. We assume that each part of a cut write has at least 512 KiB, which a vector of hundreds of tiny segments can undercut.
 
 ## A deadlock with `execve`

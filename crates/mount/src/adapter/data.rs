@@ -201,7 +201,7 @@ impl Adapter {
         let Received { header, request, bytes } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
-        let (mut expected_size, caller_waits) = self.files.check_write(node, &range);
+        let (mut expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
         let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
         if write.has_o_append() {
             // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be
@@ -227,7 +227,7 @@ impl Adapter {
             let fetch = || self.client.getattr(InodeId(header.node)).errno();
             let true_size = self.files.getattr(node, header.pid, fetch)?.size;
             if outcome == Err(Errno::AGAIN) {
-                self.files.note_refused_write(node, *id, range.end, true_size);
+                self.files.note_refused_write(node, header.unique, *id, range.end, true_size);
                 return Err(AMBIGUOUS);
             }
         }

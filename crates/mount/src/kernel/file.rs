@@ -88,6 +88,13 @@ impl KernelFile {
         }
     }
 
+    /// Call before `request`, a write at `offset`, is answered or refused, which can rule that size out.
+    pub fn note_request_at(&mut self, offset: u64, request: u64) {
+        if offset < self.latest && self.sizes.may_have_been(offset) {
+            self.refusals.note_ruled_out(offset, request);
+        }
+    }
+
     pub fn set_latest(&mut self, size: u64) {
         self.latest = size;
         if size < self.min_size {

@@ -130,11 +130,13 @@ impl Files {
     }
 
     /// What [`super::sizes::Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
-    pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
+    pub fn check_write(&self, node: u64, request: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
         let Some(file) = table.get_mut(&node) else { return (Some(write.start), false) };
-        file.narrow(|KernelFile { sizes, .. }| {
-            (sizes.check_write(write, self.device.min_part_bytes()), sizes.is_extended_by(write.end))
+        file.narrow(|KernelFile { sizes, refusals, .. }| {
+            let expected_size = sizes.check_write(write, self.device.min_part_bytes());
+            let overtaken_size = refusals.was_possible_for(write.start, request).then_some(write.start);
+            (overtaken_size.or(expected_size), sizes.is_extended_by(write.end))
         })
     }
 
@@ -146,12 +148,13 @@ impl Files {
     }
 
     /// Call once the kernel has been offered the true size.
-    pub fn note_refused_write(&self, node: u64, write: WriteId, end: u64, true_size: u64) {
+    pub fn note_refused_write(&self, node: u64, request: u64, write: WriteId, end: u64, true_size: u64) {
         /// Odd and arbitrary, so that no plain write of the same bytes is likely to start there.
         const INVENTED_DISTANCE: u64 = 1021;
         let is_at_size = self.may_have_had_size(node, write.offset);
         self.change(node, |file| {
             file.refusals.add(write);
+            file.note_request_at(write.offset, request);
             file.sizes.note_refusal(self.ambiguous_write(&(write.offset..end), file.min_size), end)
         });
         if is_at_size && true_size < write.offset {
@@ -206,6 +209,9 @@ impl Files {
             // A forced update waits for every write that can change the kernel's size.
             if request < file.forcing_request {
                 return;
+            }
+            if !write.is_empty() {
+                file.note_request_at(write.start, request);
             }
             let (min_size, end) = (file.min_size, write.end);
             let may_go_on =

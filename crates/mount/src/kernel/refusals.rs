@@ -27,13 +27,23 @@ pub struct Refusals {
     /// The oldest first. Shared, because every request copies its node's record.
     writes: Option<Arc<VecDeque<WriteId>>>,
     pub invented_size: Option<u64>,
+    /// Earlier sizes that a write at that offset has ruled out, each with the number of its request. An append that the
+    /// kernel sent before that write can still be waiting for a thread.
+    ruled_out: Option<Arc<VecDeque<(u64, u64)>>>,
 }
 
 impl Refusals {
     pub fn add(&mut self, write: WriteId) {
-        let writes = Arc::make_mut(self.writes.get_or_insert_default());
-        writes.drain(..(writes.len() + 1).saturating_sub(MAX_REFUSALS));
-        writes.push_back(write);
+        push(&mut self.writes, write);
+    }
+
+    pub fn note_ruled_out(&mut self, size: u64, request: u64) {
+        push(&mut self.ruled_out, (size, request));
+    }
+
+    /// Whether `size` was ruled out only by a write that the kernel sent after `request`.
+    pub fn was_possible_for(&self, size: u64, request: u64) -> bool {
+        self.ruled_out.iter().flat_map(|all| all.iter()).any(|&(it, by)| it == size && request < by)
     }
 
     /// Says what `write` is, and forgets the refusal that it repeats. `is_at_size` says that the kernel may have had its
@@ -48,4 +58,10 @@ impl Refusals {
             _ => WriteKind::Unknown,
         }
     }
+}
+
+fn push<T: Clone>(queue: &mut Option<Arc<VecDeque<T>>>, item: T) {
+    let queue = Arc::make_mut(queue.get_or_insert_default());
+    queue.drain(..(queue.len() + 1).saturating_sub(MAX_REFUSALS));
+    queue.push_back(item);
 }

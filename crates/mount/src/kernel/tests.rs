@@ -111,7 +111,7 @@ fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible(
     let possible =
         |process: &Process| [5, 10, 20, 30].map(|size| process.files.may_have_had_size(node, size));
     assert_eq!(possible(&second), [false, false, true, true]);
-    assert_eq!(second.files.check_write(node, &(20..21)).0, Some(20));
+    assert_eq!(second.files.check_write(node, 9, &(20..21)).0, Some(20));
 
     let third = second.files.resize(node, || {
         let changed = Attributes { permissions: 0o600, ..file(5) };
@@ -141,12 +141,27 @@ fn an_asynchronous_write_that_a_fall_in_size_overtook_rules_out_no_size() {
 }
 
 #[test]
+fn a_write_at_an_old_size_does_not_clear_an_append_that_it_has_overtaken() {
+    for is_refused in [true, false] {
+        let process = Process::first();
+        let (files, node) = (&process.files, process.look_up("a", &file(10)));
+        files.getattr(node, 0, || Ok(file(100))).unwrap();
+        if is_refused {
+            files.note_refused_write(node, 2, super::refusals::WriteId { offset: 10, hash: 0 }, 20, 100);
+        } else {
+            files.note_write(node, 2, 10..20, false);
+        }
+        assert_eq!([1, 3].map(|request| files.check_write(node, request, &(10..15)).0), [Some(10), None]);
+    }
+}
+
+#[test]
 fn the_next_part_of_a_long_append_is_suspected_although_a_stat_has_passed_it() {
     let process = Process::first();
     let (files, node, part) = (&process.files, process.look_up("a", &file(0)), 16 << 20);
     files.getattr(node, 0, || Ok(file(3 * part))).unwrap();
     files.note_write(node, 1, 0..part, false);
-    assert_eq!(files.check_write(node, &(part..part + 1)).0, Some(part));
+    assert_eq!(files.check_write(node, 9, &(part..part + 1)).0, Some(part));
 }
 
 #[test]
