@@ -1,13 +1,19 @@
 # Valid calls fail although nothing has failed
 
-**Status:** open. **Kind:** broken promise. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** the kernel's cache.
 
 **How it showed.** A hidden caller's `pwrite` or `ftruncate` at a remembered size gives `EINTR`, and its `RWF_NOAPPEND` gives `EOPNOTSUPP`. After any failed write, `ftruncate` fails on that descriptor. A rename in a sticky
 directory gives `ESTALE` if the files are replaced twice during the call.
 
 **Cause.** FUSE hides what the caller meant, and the mount prefers an error that changes nothing to a guess.
 
-**Fix.** Not yet attempted. They need the kernel to pass on the call's flags, and to mark its own truncates.
+**Fix.** `ftruncate` now works after a quota has refused a write. After other failed writes the file's contents are in doubt, and the error stays.
+
+The hidden caller's errors cannot be fixed in the mount. In `fs/fuse/file.c`, `fuse_write_flags` passes on only the descriptor's flags and the call's request for a
+sync. So `pwrite` at the remembered size and `RWF_APPEND` give identical requests, and so do `RWF_NOAPPEND` and `O_APPEND`. `fuse_do_truncate`, after a failed
+asynchronous write, likewise sends the size and the handle, as `ftruncate` does. Accepting both calls of a pair
+[put bytes in the wrong place](hidden-append-landed-in-the-wrong-place.md). Nor can the mount have the kernel repeat the call unseen: `fuse_dev_do_write` rejects
+the error numbers that restart a system call. The `ESTALE` remains because the kernel repeats a call only once (`retry_estale`).
 
 **Test.** `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because

@@ -325,7 +325,21 @@ def test_a_store_over_another_hosts_synced_write_succeeds(lab):
         expect(outcome is None, f"msync gives {outcome!r}")
 
 
-@known_issue("valid-calls-fail-with-no-fault")
+@pytest.mark.parametrize("hidden", [False, True])
+def test_an_asynchronous_write_that_the_quota_refuses_truncates_nothing(lab, hidden):
+    lab.up(hidden_callers=hidden)
+    lab.admin("quota", "--volume", 0, "--bytes", "8M")
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    refusal = attempt(lambda: [os.write(descriptor, bytes(MIB)) for _ in range(256)])
+    assert isinstance(refusal, OSError) and refusal.errno == errno.EDQUOT
+    os.ftruncate(descriptor, 0)
+    write_file(there, b"theirs", 0)
+    outcome = attempt(lambda: AsyncIo.write(descriptor, bytes(16 * MIB), 0).wait())
+    assert outcome != 16 * MIB
+    expect(read_file(there) == b"theirs", "the kernel's truncate removed another host's bytes")
+
+
 def test_a_file_can_be_shortened_after_a_write_was_refused(lab):
     lab.up(mounts=1)
     lab.admin("quota", "--volume", 0, "--bytes", "8M")

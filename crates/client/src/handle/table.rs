@@ -25,7 +25,7 @@ pub(crate) struct OpenFile {
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
-    /// Once set, the handle may no longer change the file's size.
+    /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
     /// `None` once the handle has been released.
@@ -95,12 +95,13 @@ impl OpenFile {
         state.errors.check_safe_since(&self.errors_at_open)
     }
 
-    /// Fails if a write through this handle has failed. See [`Client::setattr`](crate::Client::setattr).
+    /// Fails if a write through this handle has failed, unless it was only refused for the quota. See [`Client::setattr`](crate::Client::setattr).
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_in_valid_session()?)?;
         match self.first_write_error.get() {
             // A caller that got `EINTR` would retry for ever.
             Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
+            Some(error) if error.is_errno(Errno::DQUOT) => Ok(()),
             refused => refused.cloned().map_or(Ok(()), Err),
         }
     }
