@@ -15,3 +15,4 @@ chunk that is only named. For a garbage record with over four chunks for each ch
 **Cost.** If over 16,384 chunks of a volume are missing, `catena fsck` still names each file, but may count too few of the chunks of one that is mostly missing.
 
 **Test.** `test_a_made_up_layout_neither_aborts_fsck_nor_causes_endless_deletions` in `testing/regressions/test_hostile_clients.py`.
+`a_file_with_many_chunks_on_each_chain_is_collected_and_its_remaining_chunks_are_spared` in `crates/catena/tests/files/fsck.rs` covers real chunks.

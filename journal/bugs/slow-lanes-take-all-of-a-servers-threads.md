@@ -13,3 +13,4 @@ from the moment at which a thread takes the lane. Its further requests are not r
 **Cost.** A storage server may start 4,352 more threads. Idle lanes with limited credentials may take an eighth of its descriptors, in place of a half.
 
 **Test.** `test_a_client_that_sends_one_byte_on_each_lane_leaves_threads_for_others` in `testing/regressions/test_hostile_clients.py`.
+`a_limited_client_that_has_its_share_of_threads_waits_and_holds_up_nobody_else` in `crates/wire/src/tests/lanes.rs`.

@@ -72,6 +72,33 @@ fn stalled_clients_cannot_take_the_threads_that_servers_need() {
 }
 
 #[test]
+fn a_limited_client_that_has_its_share_of_threads_waits_and_holds_up_nobody_else() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::create_cluster(directory.path()).unwrap();
+    let load = |path: std::path::PathBuf| Endpoint::new(Credentials::load(&path).unwrap());
+    let [greedy, other] = ["greedy", "other"].map(|name| {
+        let (scope, path) = (Scope { read: Volumes::All, write: Volumes::NONE }, directory.path().join(name));
+        authority.issue_within(scope, Expiry::after(DAY), &path).unwrap();
+        load(path)
+    });
+    let [server, client] = [Role::Server, Role::Client].map(|role| load(role.file_in(directory.path())));
+    let cluster = Cluster { server, client };
+    let (server, node) = cluster.start();
+    let lane_of = |endpoint| LanePool::new(endpoint).get(server.address(), soon()).unwrap();
+
+    let mut stalled = [(); 3 * LANE_THREADS].map(|()| lane_of(&greedy));
+    stalled.iter_mut().for_each(|lane| lane.send(&1usize).unwrap());
+    eventually(|| node.lanes_in_service.load(SeqCst) == LANE_THREADS.div_ceil(2));
+    for mut lane in [lane_of(&other), lane_of(&cluster.client)] {
+        lane.set_deadline(Instant::now() + Duration::from_secs(20));
+        round_trip(&mut lane, b"served");
+    }
+
+    stalled.iter_mut().for_each(|lane| lane.send_bytes(b"x").unwrap());
+    stalled.iter_mut().for_each(|lane| assert_eq!(lane.receive::<Role>().unwrap(), Role::Client));
+}
+
+#[test]
 fn the_pool_keeps_lanes_that_nobody_waited_for_and_drops_closed_ones() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
