@@ -129,7 +129,6 @@ def expect_that_sigkill_ends(process):
     expect(outcome == Killed(signal.SIGKILL), f"20 s after SIGKILL the process gives {outcome!r}")
 
 
-@known_issue("waiting-callers-cannot-be-killed")
 def test_fsync_can_be_killed_while_meta_is_down(lab):
     lab.up(mounts=1)
 
@@ -143,7 +142,6 @@ def test_fsync_can_be_killed_while_meta_is_down(lab):
     expect_that_sigkill_ends(start_after_a_fault(write_and_lose_meta, os.fsync))
 
 
-@known_issue("waiting-callers-cannot-be-killed")
 def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):
     lab.up(mounts=0)
 

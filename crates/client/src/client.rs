@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
@@ -15,16 +16,18 @@ use catena_wire::{Credentials, Endpoint, Scope, ThreadPool};
 use crate::chunk_io::ChunkIo;
 use crate::data_cache::DataCache;
 use crate::handle::table::HandleTable;
-use crate::inode::Inode;
+use crate::inode::{Guard, Inode};
 use crate::inode_cache::InodeCache;
 use crate::session::{Identity, KeepAlive, Session, SessionTable, connect};
 use crate::write::WriteResources;
-use crate::{Error, ROOT, Result};
+use crate::{Error, ROOT, Result, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
 const READ_AHEAD_MIB: usize = 128;
 const WAIT_SECONDS: u32 = 30;
 pub(crate) const TASK_THREADS: usize = 32;
+/// More than a mount has calls.
+const SYNC_THREADS: usize = 8192;
 pub(crate) const RECALL_THREADS: usize = 256;
 /// A client's settings. A mount takes them from its command line.
 #[derive(Clone, Debug, clap::Args)]
@@ -149,6 +152,8 @@ pub(crate) struct Core {
     pub recalls: Arc<ThreadPool>,
     /// Threads for the maintenance thread's syncs and releases.
     pub tasks: Arc<ThreadPool>,
+    /// Threads for [`Core::on_sync_thread`].
+    syncs: Arc<ThreadPool>,
     /// [`Client::shutdown`] has begun, and may already have flushed any file.
     is_stopping: AtomicBool,
     /// See [`Client::end_stores`].
@@ -272,6 +277,7 @@ impl Core {
             writes: WriteResources::new(bytes(config.write_behind_mib)),
             recalls: ThreadPool::new("recall", RECALL_THREADS),
             tasks: ThreadPool::new("task", TASK_THREADS),
+            syncs: ThreadPool::new("sync", SYNC_THREADS),
             recovery,
             is_stopping: AtomicBool::new(false),
             refuses_pages: AtomicBool::new(false),
@@ -283,6 +289,37 @@ impl Core {
         if self.is_stopping.load(SeqCst) { Err(Error::stopped()) } else { Ok(()) }
     }
 
+    /// Runs `work` while the caller waits interruptibly. This is for a commit or an unlock, which cannot be left half
+    /// done, and which does no harm if it takes effect after its caller has gone.
+    pub fn on_sync_thread(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        if !interrupt::is_guarded() {
+            return work();
+        }
+        let (interrupt, (sender, outcome)) = (interrupt::current(), mpsc::sync_channel(1));
+        self.syncs.run(move || _ = sender.send(interrupt.guard(work)));
+        loop {
+            match outcome.recv_timeout(interrupt::POLL_INTERVAL) {
+                Ok(outcome) => return outcome,
+                Err(RecvTimeoutError::Timeout) => interrupt::check()?,
+                Err(RecvTimeoutError::Disconnected) => return Err(Error::io("a sync's thread has failed")),
+            }
+        }
+    }
+
+    /// Runs `work`, which commits writes that have returned, [so that its caller can be killed](Self::on_sync_thread).
+    pub fn committing(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        work: impl FnOnce(&Arc<Self>, &Arc<Inode>, &mut Guard<'_>) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        if state.mode.epoch().is_none() {
+            return work(self, inode, state);
+        }
+        let (core, inode) = (self.clone(), inode.clone());
+        Guard::unlocked(state, || self.on_sync_thread(move || work(&core, &inode, &mut inode.state.lock())))
+    }
+
     /// The outer error is an interruption. The inner one says that writes are lost.
     fn flush_all(self: &Arc<Self>) -> Result<Result<()>> {
         let mut outcome = Ok(());
@@ -291,7 +328,9 @@ impl Core {
             let errors = state.errors.counts();
             inode.await_write_backs(&mut state)?;
             self.await_appends(&inode, &mut state)?;
-            self.give_up_mode(&inode, &mut state, AfterCommit::Release)?;
+            self.committing(&inode, &mut state, |core, inode, state| {
+                core.give_up_mode(inode, state, AfterCommit::Release).map(drop)
+            })?;
             outcome = outcome.and(state.errors.check_writes_since(&errors));
         }
         // A file whose writes were dropped earlier is no longer watched.

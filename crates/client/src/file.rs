@@ -90,7 +90,7 @@ impl Client {
     fn sync_file(&self, handle: Handle, covers_others: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
-        self.core.sync_and_tell_meta(inode, state)?;
+        self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
             sync_at_meta(&self.core, inode, state)
@@ -127,8 +127,14 @@ impl Client {
     fn flush_as(&self, closing: Closing, handle: Handle, lock_owner: u64) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let outcome = if file.options.write { self.core.close(&file, closing) } else { Ok(()) };
-        PendingUnlocks::of_process(&file.inode, lock_owner).finish(&file.inode);
-        outcome
+        let (inode, unlocks) = (file.inode.clone(), PendingUnlocks::of_process(&file.inode, lock_owner));
+        if unlocks.is_empty() {
+            return outcome;
+        }
+        outcome.and(self.core.on_sync_thread(move || {
+            unlocks.finish(&inode);
+            Ok(())
+        }))
     }
 
     /// For the last close. The handle is gone whatever the outcome.
@@ -230,25 +236,28 @@ impl Core {
         Ok(())
     }
 
+    fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
+        let state = &mut file.lock_in_valid_session()?;
+        self.committing(&file.inode, state, move |core, inode, state| core.sync_to_close(inode, state, closing))?;
+        file.check_safe(state)
+    }
+
     /// If this is the file's only writable handle, the commit that publishes its writes also gives up ownership. That
     /// saves meta a commit, and the file's next reader a recall. A later write acquires ownership again.
-    fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
-        let mut state = file.lock_in_valid_session()?;
-        file.inode.await_write_backs(&mut state)?;
+    fn sync_to_close(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, closing: Closing) -> Result<()> {
+        inode.await_write_backs(state)?;
         // A mapping may outlive a flush, and would lose its pages with the ownership.
         let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;
         let steps_down =
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || is_done(owner));
-        if steps_down && state.writable_opens == 1 {
-            if closing == Closing::KernelFlush && self.propose(&file.inode, &mut state)? {
-                return file.check_safe(&state);
-            }
-            self.step_down(&file.inode, &mut state)?;
-            self.await_appends(&file.inode, &mut state)?;
-        } else {
-            self.sync(&file.inode, &mut state)?;
+        if !steps_down || state.writable_opens != 1 {
+            return self.sync(inode, state);
         }
-        file.check_safe(&state)
+        if closing == Closing::KernelFlush && self.propose(inode, state)? {
+            return Ok(());
+        }
+        self.step_down(inode, state)?;
+        self.await_appends(inode, state)
     }
 
     /// If this client owns the file, commits its writes and keeps only a cached lease.

@@ -56,6 +56,10 @@ pub(crate) fn current() -> Interrupt {
     CURRENT.with_borrow(Clone::clone).unwrap_or_default()
 }
 
+pub(crate) fn is_guarded() -> bool {
+    CURRENT.with_borrow(Option::is_some)
+}
+
 pub(crate) fn check() -> Result<()> {
     let is_raised = CURRENT.with_borrow(|current| current.as_ref().is_some_and(Interrupt::is_raised));
     if is_raised { Err(Errno::INTR.into()) } else { Ok(()) }

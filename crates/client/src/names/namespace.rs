@@ -362,7 +362,7 @@ impl Core {
     fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();
-        self.sync(inode, &mut state)?;
+        self.committing(inode, &mut state, Self::sync)?;
         state.errors.check_safe_since(&errors)
     }
 
