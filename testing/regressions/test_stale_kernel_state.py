@@ -258,7 +258,6 @@ def is_refused(descriptor):
     return False
 
 
-@known_issue("lock-outlives-its-close", sometimes=True)
 @pytest.mark.parametrize("host", [0, 1], ids=["same host", "another host"])
 def test_a_lock_is_free_once_its_close_has_returned(lab, host):
     lab.up()

@@ -121,7 +121,9 @@ impl Client {
     /// As [`Client::flush`], for a caller that will send the release in the background. A new small file is then made
     /// durable by a proposal, which is quicker, and the release commits it.
     pub fn flush_for_kernel(&self, handle: Handle, lock_owner: u64) -> Result<()> {
-        self.flush_as(Closing::KernelFlush, handle, lock_owner)
+        let outcome = self.flush_as(Closing::KernelFlush, handle, lock_owner);
+        self.core.handles.get(handle)?.inode.state.lock().locks.record_flushed(handle, Moment::now());
+        outcome
     }
 
     fn flush_as(&self, closing: Closing, handle: Handle, lock_owner: u64) -> Result<()> {

@@ -15,7 +15,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
-use crate::{Error, Result};
+use crate::{Error, Result, locks};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
@@ -287,11 +287,13 @@ impl LeaseHolder for Core {
     fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
         let (Notice::Recall(Recall { inode, .. })
         | Notice::QuerySize { inode, .. }
+        | Notice::QueryLocks { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
+            Notice::QueryLocks { serial, .. } => _ = locks::confirm(&inode, serial),
             Notice::QuerySize { serial, .. } => {
                 let Ok(status) = core.status_for_others(&inode) else { return };
                 let _ = inode.session.call(Operation::ReportSize {

@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use catena_wire::meta::{self, LockKind, Operation, Reply};
+use catena_types::Moment;
+use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
 
 use crate::handle::locks::{Holder, Lock, LockFamily, Ranges, Wanted};
 use crate::inode::Inode;
@@ -98,6 +99,17 @@ impl Drop for Turn<'_> {
         askers.entry(self.wanted).and_modify(|count| *count -= 1);
         askers.retain(|_, count| *count > 0);
     }
+}
+
+/// Answers meta's query, once meta has the unlocks of every file whose last `close` may have returned.
+pub(crate) fn confirm(inode: &Inode, query: Serial) -> Result<()> {
+    let asked = Moment::now();
+    let mut state = inode.state.lock();
+    inode.wait_while(&mut state, |state| state.locks.awaits_release(asked, Moment::now()))?;
+    let unlocking = state.locks.unlocking.clone();
+    inode.wait_while(&mut state, |state| unlocking.iter().any(|it| state.locks.unlocking.contains(it)))?;
+    drop(state);
+    inode.session.call(Operation::ConfirmLocks { inode: inode.id, query }).map(drop)
 }
 
 /// The unlocks that a close must send to meta. New lock requests on the file wait until they have been sent.

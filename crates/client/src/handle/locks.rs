@@ -9,11 +9,16 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
+use catena_types::Moment;
 use catena_wire::meta::{self, LockKind};
 
 use super::Handle;
 use crate::recovery::LockFact;
+
+/// How long after a `close` the kernel may yet report that it was the file's last. It normally takes microseconds.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// The system call that a lock comes from: `flock` or `fcntl`. Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,6 +66,8 @@ pub(crate) struct HeldLocks {
     holders: HashMap<Holder, Holding>,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
+    /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
+    flushed: HashMap<Handle, Moment>,
     /// How many callers are asking meta again for each lock.
     pub askers: HashMap<Wanted, usize>,
 }
@@ -103,6 +110,21 @@ impl HeldLocks {
     pub fn is_holder(&self, lock: &Lock) -> bool {
         let holding = self.holders.get(&(lock.family, lock.owner));
         holding.is_some_and(|holding| holding.handles.values().any(|ranges| !ranges.is_empty()))
+    }
+
+    fn is_used_by(&self, handle: Handle) -> bool {
+        self.holders.values().any(|holding| holding.handles.get(&handle).is_some_and(|it| !it.is_empty()))
+    }
+
+    pub fn record_flushed(&mut self, handle: Handle, now: Moment) {
+        if self.is_used_by(handle) {
+            self.flushed.insert(handle, now);
+        }
+    }
+
+    /// Whether a handle with locks may have had its last close by `asked`, which the kernel has yet to report.
+    pub fn awaits_release(&self, asked: Moment, now: Moment) -> bool {
+        self.flushed.values().any(|&flushed| now - flushed.min(asked) < MAX_RELEASE_DELAY)
     }
 
     /// Everything that a successor must know of the locks.
@@ -173,6 +195,8 @@ impl HeldLocks {
             }
             !holding.handles.is_empty()
         });
+        let flushed = std::mem::take(&mut self.flushed);
+        self.flushed = flushed.into_iter().filter(|&(handle, _)| self.is_used_by(handle)).collect();
         self.unlocking.extend(unlocks.iter().map(|(holder, _)| holder));
         unlocks
     }

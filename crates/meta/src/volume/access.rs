@@ -186,6 +186,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }
         | Operation::ReportSize { .. }
+        | Operation::ConfirmLocks { .. }
         | Operation::Sync { .. }
         | Operation::TestLock { .. } => Ok(()),
         // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.

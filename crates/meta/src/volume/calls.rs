@@ -42,6 +42,10 @@ impl Volume {
                 self.report(client, inode, query, status);
                 self.reply(ticket, Ok(Reply::Done));
             }
+            Operation::ConfirmLocks { inode, query } => {
+                self.confirm_locks(client, inode, query);
+                self.reply(ticket, Ok(Reply::Done));
+            }
             Operation::Leave => {
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
@@ -220,7 +224,7 @@ impl Volume {
         self.check_room_for_versions(&waiter.operation)?;
         self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
-            Operation::Release | Operation::ReportSize { .. } | Operation::Leave => return Ok(Reply::Done),
+            Operation::Release | Operation::ReportSize { .. } | Operation::ConfirmLocks { .. } | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.context(), *parent, name, *want);
             }
@@ -250,7 +254,7 @@ impl Volume {
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
             Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
             Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
-            Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
+            Operation::TestLock { inode, lock } => return self.test_lock(waiter, *inode, *lock),
             Operation::RequestQuota { inode, epoch, allocated_bytes } => {
                 return Ok(Reply::QuotaGrant(self.request_quota(
                     client,

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use catena_types::{ClientId, InodeId};
+use catena_wire::meta::Serial;
 
 use super::leases::{Hold, Report, Right};
 use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
@@ -19,6 +20,8 @@ pub struct Leases {
     count: usize,
     /// Present only while the calls that waited for it are attempted.
     pub report: Option<Report>,
+    /// Likewise: the client that has just confirmed its locks on an inode, and the serial of the query.
+    pub confirmed_locks: Option<(ClientId, InodeId, Serial)>,
 }
 
 #[derive(Debug)]

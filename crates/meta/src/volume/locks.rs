@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use catena_types::{ClientId, InodeId};
-use catena_wire::meta::{Error, Lock, LockKind, Reply};
+use catena_types::{ClientId, FormatLevel, InodeId};
+use catena_wire::meta::{Error, Lock, LockKind, MOUNT_BIT, Notice, Reply, Serial};
 
+use super::journal::Gate;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, LEASE_EXPIRES_AFTER, Volume};
 use crate::tree::{Change, HeldLock};
@@ -18,6 +19,10 @@ use crate::tree::{Change, HeldLock};
 pub const LOCK_WAIT: Duration = Duration::from_secs(1);
 /// How long a call that will not wait for another holder waits for a fence. It outlasts a dead host's lease.
 const MAX_FENCE_WAIT: Duration = LEASE_EXPIRES_AFTER.saturating_add(LOCK_WAIT);
+/// How long a call that will not wait for a lock waits for the holder to confirm that it still has it.
+const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// The clients that know this format level also know [`Notice::QueryLocks`].
+const QUERIES_FROM: FormatLevel = FormatLevel(4);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
 
 impl HeldLock {
@@ -67,7 +72,10 @@ impl Volume {
     pub(super) fn lock(&mut self, waiter: &Waiter, inode: InodeId, lock: Lock, wait: bool) -> Attempt {
         let (client, waited) = (waiter.client, self.now.moment - waiter.since);
         let wanted = HeldLock { client, lock };
-        if self.blocker(inode, wanted)?.is_some() {
+        if let Some(blocker) = self.blocker(inode, wanted)? {
+            if !wait {
+                self.await_confirmation(waiter, inode, blocker.client)?;
+            }
             let may_wait = wait && waited < LOCK_WAIT;
             if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
@@ -89,12 +97,43 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn test_lock(&mut self, client: ClientId, inode: InodeId, lock: Lock) -> Result<Reply, Error> {
+    pub(super) fn test_lock(&mut self, waiter: &Waiter, inode: InodeId, lock: Lock) -> Attempt<Reply> {
+        let client = waiter.client;
         let blocker = self.blocker(inode, HeldLock { client, lock })?;
+        blocker.iter().try_for_each(|held| self.await_confirmation(waiter, inode, held.client))?;
         // A process on another host has no PID that means anything to the caller.
         let shown =
             |held: HeldLock| Lock { pid: if held.client == client { held.lock.pid } else { 0 }, ..held.lock };
         Ok(Reply::Conflict(blocker.map(shown)))
+    }
+
+    /// A mount hears of a file's last close only after `close` has returned. So its lock is reported as a conflict only
+    /// once it has answered a query that is newer than the call, or has had ample time to.
+    fn await_confirmation(&mut self, waiter: &Waiter, inode: InodeId, holder: ClientId) -> Attempt {
+        let can_answer = holder.0 & MOUNT_BIT != 0
+            && self.sessions.get(&holder).is_some_and(|session| session.newest_level >= QUERIES_FROM);
+        let has_answered = self
+            .leases
+            .confirmed_locks
+            .is_some_and(|(client, locked, query)| (client, locked) == (holder, inode) && query > waiter.arrived);
+        if !can_answer || has_answered || self.now.moment - waiter.since >= MAX_CONFIRMATION_WAIT {
+            return Ok(());
+        }
+        if !self.session(holder).lock_queries.contains_key(&inode) {
+            let serial = self.next_serial();
+            self.session(holder).lock_queries.insert(inode, serial);
+            self.notify(holder, Gate::default(), Notice::QueryLocks { inode, serial });
+        }
+        Err(AttemptError::Wait(inode))
+    }
+
+    pub(super) fn confirm_locks(&mut self, client: ClientId, inode: InodeId, query: Serial) {
+        let queries = &mut self.session(client).lock_queries;
+        if queries.get(&inode) == Some(&query) {
+            queries.remove(&inode);
+            self.leases.confirmed_locks = Some((client, inode, query));
+            self.waiters.wake(inode);
+        }
     }
 
     pub(super) fn drop_locks(&mut self, inode: InodeId, client: ClientId) {

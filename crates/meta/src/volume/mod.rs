@@ -409,7 +409,7 @@ impl Volume {
             }
         }
         self.jobs.forget_failure();
-        self.leases.report = None;
+        (self.leases.report, self.leases.confirmed_locks) = (None, None);
     }
 
     fn change(&mut self, change: Change) {

@@ -70,6 +70,8 @@ pub struct Session {
     /// The calls whose records are in a backlog.
     pub backlogged: BTreeSet<u64>,
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
+    /// The serial of each [`Notice::QueryLocks`] that the client has yet to answer.
+    pub lock_queries: BTreeMap<InodeId, Serial>,
     /// The client will not retry any call with a lower sequence number.
     pub oldest_in_flight: u64,
     /// For a guest: when each inode's names lease (`true`) or mode (`false`) was recalled. An answered recall
@@ -441,6 +443,7 @@ impl Volume {
         session.floor = floor;
         session.joining = Some(BTreeSet::new());
         session.notices.clear();
+        session.lock_queries.clear();
         let held = session.held.clone();
         let mut orphans = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
         if self.sessions.is_unreclaimed(client) {

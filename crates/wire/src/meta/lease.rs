@@ -153,6 +153,14 @@ pub enum Notice {
         /// The index after the last chunk.
         end: u64,
     },
+    /// A lock that this mount holds is in another call's way. Send the unlocks for the files that have been closed, and
+    /// then answer with `ConfirmLocks`.
+    QueryLocks {
+        /// The inode concerned.
+        inode: InodeId,
+        /// Orders this notice among the volume's grants and notices.
+        serial: Serial,
+    },
 }
 
 impl Notice {
@@ -160,7 +168,7 @@ impl Notice {
     pub fn serial(&self) -> Serial {
         match self {
             Self::Recall(recall) => recall.serial,
-            Self::QuerySize { serial, .. } | Self::RecallRange { serial, .. } => *serial,
+            Self::QuerySize { serial, .. } | Self::QueryLocks { serial, .. } | Self::RecallRange { serial, .. } => *serial,
         }
     }
 }

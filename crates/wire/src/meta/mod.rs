@@ -696,6 +696,13 @@ pub enum Operation {
         /// The epoch of the client's write lease.
         epoch: Epoch,
     },
+    /// Answers a [`Notice::QueryLocks`].
+    ConfirmLocks {
+        /// The inode that the operation applies to.
+        inode: InodeId,
+        /// The serial of the notice.
+        query: Serial,
+    },
 }
 
 impl Operation {

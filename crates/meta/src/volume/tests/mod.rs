@@ -310,7 +310,7 @@ impl Rig {
                     Release { inode, serial, names, mode, forget: unlinked, abandon: false },
                 );
             }
-            Notice::RecallRange { .. } => {}
+            Notice::RecallRange { .. } | Notice::QueryLocks { .. } => {}
             Notice::QuerySize { inode, serial } => {
                 self.send(client, Operation::ReportSize { inode, query: serial, size_and_time: None });
             }

@@ -580,6 +580,7 @@ impl Client {
             Notice::QuerySize { inode, serial } => {
                 self.call(vec![], Operation::ReportSize { inode, query: serial, size_and_time: None })
             }
+            Notice::QueryLocks { .. } => unreachable!("no simulated client is a mount"),
             Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),
             Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
                 let release = self.root.recalled(serial);
