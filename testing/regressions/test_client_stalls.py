@@ -59,7 +59,6 @@ def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy_that_has_restarte
     expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
 
 
-@known_issue("failover-restarts-the-wait-for-a-dead-host")
 def test_the_wait_for_a_dead_host_ends_although_meta_keeps_restarting(lab):
     lab.up()
     leave_unsynced_writes(lab.path(0, "file"))

@@ -36,6 +36,8 @@ pub enum Feature {
     ChunksKeptForBackups,
     /// Meta stores which owners have unsynced writes and which files have lost some, so that a new leader still knows.
     StoredSyncStates,
+    /// Meta stores how long a session has been silent, so that a new leader does not wait a whole lease for it again.
+    StoredSilences,
 }
 
 impl Feature {
@@ -45,7 +47,7 @@ impl Feature {
             Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
             Self::LostRanges | Self::ChunksKeptForBackups => FormatLevel(4),
-            Self::StoredSyncStates => FormatLevel(4),
+            Self::StoredSyncStates | Self::StoredSilences => FormatLevel(4),
         }
     }
 }

@@ -183,6 +183,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
     tree.range_leases.clear();
+    tree.silences.clear();
     tree.sync_states.values_mut().for_each(|state| state.is_owner_synced = false);
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.

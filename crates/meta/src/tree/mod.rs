@@ -81,6 +81,8 @@ pub struct Tree {
     pub sync_states: SyncStates,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, SessionState>,
+    /// In seconds, for the live sessions that have been silent for some time.
+    pub silences: BTreeMap<ClientId, u32>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
     pub snapshots: Snapshots,
@@ -140,8 +142,12 @@ impl Tree {
                 if state.is_none() {
                     self.forget_outcomes(client, u64::MAX);
                 }
+                if matches!(state, None | Some(SessionState::Expired { .. })) {
+                    self.silences.remove(&client);
+                }
                 set(&mut self.sessions, client, state);
             }
+            Change::Silence { client, seconds } => set(&mut self.silences, client, (seconds > 0).then_some(seconds)),
             Change::Outcome { client, sequence, oldest_in_flight, outcome } => {
                 self.forget_outcomes(client, oldest_in_flight);
                 self.outcomes.insert((client, sequence), outcome);

@@ -44,6 +44,11 @@ impl Tree {
         matches!(self.sessions.get(&client), Some(SessionState::Expired { .. }))
     }
 
+    /// In seconds.
+    pub fn stored_silence(&self, client: ClientId) -> u32 {
+        self.silences.get(&client).copied().unwrap_or(0)
+    }
+
     pub fn taint(&self, inode: InodeId) -> Taint {
         self.write_epochs.get(&inode).map_or(Taint::Clean, |write_epoch| write_epoch.taint)
     }

@@ -336,4 +336,6 @@ pub enum Change {
     Backups(Backups),
     /// The replaced chunks that begin with `first`. Needs `Feature::ChunksKeptForBackups`.
     Replaced { first: ChunkId, replaced: Option<Replaced> },
+    /// For how long no leader has renewed a live session's lease, at least. Needs `Feature::StoredSilences`.
+    Silence { client: ClientId, seconds: u32 },
 }

@@ -127,6 +127,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
     }
+    for (&client, &seconds) in &tree.silences {
+        changes.push(Change::Silence { client, seconds });
+    }
     for (&inode, &write_epoch) in &tree.write_epochs {
         changes.push(Change::WriteEpoch { inode, write_epoch: Some(write_epoch) });
     }

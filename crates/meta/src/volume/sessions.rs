@@ -4,6 +4,9 @@
 //! its write leases and locks. It keeps those that nobody wants. The expiry is durable, so later leaders do
 //! not wait for the session either.
 //!
+//! A long silence is stored too, and a new leader continues the count. So a lease is renewed only once its stored
+//! silence has been removed durably.
+//!
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
 //! the others' files.
@@ -11,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use catena_types::{ClientId, FormatLevel, InodeId, Moment};
+use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
 use catena_wire::CredentialsId;
 use catena_wire::meta::{
     Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
@@ -24,7 +27,7 @@ use super::capacity::SessionCounts;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::takeovers::ReplacedClients;
-use super::{Ticket, Volume};
+use super::{Output, Ticket, Volume};
 use crate::tree::{Change, SessionState};
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
@@ -41,6 +44,8 @@ const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
 const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+/// Several times a healthy client's poll interval.
+const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
@@ -59,6 +64,10 @@ pub struct Session {
     /// The highest format level that the client knows.
     pub newest_level: FormatLevel,
     poll: Option<(Ticket, Moment)>,
+    /// The silence that earlier leaders had counted before `last_heard`.
+    inherited_silence: Duration,
+    /// Passes once no later leader can take the session for silent.
+    renewable_at: Gate,
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
     notices: VecDeque<(Gate, Notice)>,
@@ -92,11 +101,11 @@ impl Session {
     }
 
     /// The answer to the waiting poll, if it is due.
-    fn take_poll(&mut self, durable_at_tick: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Reply)> {
+    fn take_poll(&mut self, durable_at_tick: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
         let any = due.clone().next().is_some();
         let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
-        Some((ticket, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds }))
+        Some((ticket, self.renewable_at, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds }))
     }
 }
 
@@ -171,12 +180,14 @@ impl Volume {
     }
 
     pub(super) fn inherit_sessions(&mut self) {
+        self.postpone_expiry(self.now.moment);
         let floor = self.next_serial();
         for (client, state) in self.tree.sessions.clone() {
             let joining = Some(BTreeSet::new());
+            let inherited_silence = Duration::from_secs(self.tree.stored_silence(client).into());
             self.sessions.table.insert(
                 client,
-                Session { floor, joining, last_heard: self.now.moment, ..Session::default() },
+                Session { floor, joining, last_heard: self.now.moment, inherited_silence, ..Session::default() },
             );
             self.sessions.counts.add(client);
             match state {
@@ -206,10 +217,11 @@ impl Volume {
         if is_new || self.sessions.get(&client).is_some_and(|session| session.joining.is_some()) {
             predecessors.into_iter().for_each(|predecessor| self.take_over(predecessor, client));
         }
-        let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
+        self.sessions.get(&client).ok_or(Error::SessionEnded)?;
+        self.record_heard(client);
+        let session = self.sessions.get_mut(&client).expect("it was just found");
         let join_serial = session.floor;
         session.newest_level = newest_level;
-        session.last_heard = self.now.moment;
         if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
             return Err(Error::Rejoin { floor: join_serial });
         }
@@ -269,13 +281,30 @@ impl Volume {
             Ok(()) => {}
         }
         let now = self.now.moment;
+        self.record_heard(poll.client);
         let session = self.session(poll.client);
-        session.last_heard = now;
         while session.notices.pop_front_if(|(_, notice)| notice.serial() <= poll.received).is_some() {}
         if let Some((earlier, _)) = session.poll.replace((ticket, now)) {
             self.reply(earlier, Err(Error::Busy));
         }
         self.flush_poll(poll.client);
+    }
+
+    fn record_heard(&mut self, client: ClientId) {
+        if self.tree.stored_silence(client) > 0 {
+            self.change(Change::Silence { client, seconds: 0 });
+            self.session(client).renewable_at = self.journal.gate();
+        }
+        let now = self.now.moment;
+        let session = self.session(client);
+        (session.last_heard, session.inherited_silence) = (now, Duration::ZERO);
+    }
+
+    fn store_silence(&mut self, client: ClientId, silence: Duration) {
+        let seconds = silence.min(LEASE_EXPIRES_AFTER).as_secs() as u32;
+        if seconds > self.tree.stored_silence(client) && self.tree.format_level.allows(Feature::StoredSilences) {
+            self.change(Change::Silence { client, seconds });
+        }
     }
 
     /// Queues a notice. It is sent at the first tick after `gate` is durable, or at once if that tick has
@@ -301,7 +330,8 @@ impl Volume {
 
     pub(super) fn tick_sessions(&mut self) {
         let now = self.now.moment;
-        if self.is_isolated() {
+        let is_isolated = self.is_isolated();
+        if is_isolated {
             self.postpone_expiry(now);
         }
         let was_stalled = now - self.ticked > MAX_COUNTED_GAP;
@@ -315,16 +345,21 @@ impl Volume {
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
             polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, now));
-            if now - session.last_heard >= LEASE_EXPIRES_AFTER {
-                silent.push((client, now - session.last_heard));
+            let silence = now - session.last_heard + session.inherited_silence;
+            if silence >= MIN_STORED_SILENCE {
+                silent.push((client, silence));
             }
         }
-        polls.into_iter().for_each(|(ticket, reply)| self.reply(ticket, Ok(reply)));
+        polls.into_iter().for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER {
                 self.end_session(client);
-            } else if !self.tree.is_expired(client) && now >= self.sessions.no_expiry_before {
+            } else if self.tree.is_expired(client) || is_isolated {
+                continue;
+            } else if silence >= LEASE_EXPIRES_AFTER && now >= self.sessions.no_expiry_before {
                 self.expire(client);
+            } else {
+                self.store_silence(client, silence);
             }
         }
     }
@@ -469,8 +504,8 @@ impl Volume {
     fn flush_poll(&mut self, client: ClientId) {
         let (durable_at_tick, max_holds, now) =
             (self.durable_at_tick, self.sessions.max_holds, self.now.moment);
-        if let Some((ticket, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
-            self.reply(ticket, Ok(reply));
+        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
+            self.journal.send(gate, Output::Reply(ticket, Ok(reply)));
         }
     }
 }

@@ -337,3 +337,41 @@ fn gaps_are_stored_only_from_format_level_2_on() {
     assert_eq!(copy.format_level, rig.volume.tree.format_level);
     assert_eq!(copy.gap_ends, [(kept, 200), (shortened, 30)].into());
 }
+
+/// A has been silent for most of a lease.
+fn rig_with_a_silent_client() -> Rig {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.pass(Duration::from_secs(9));
+    rig
+}
+
+fn fail_over_without_a(rig: &mut Rig) {
+    rig.fail_over();
+    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+}
+
+#[test]
+fn a_new_leader_continues_to_count_a_silence_but_leaves_time_to_reconnect() {
+    let mut rig = rig_with_a_silent_client();
+    fail_over_without_a(&mut rig);
+    for is_expired in [false, true] {
+        rig.pass(Duration::from_secs(2));
+        assert_eq!(rig.volume.tree.is_expired(A), is_expired);
+    }
+}
+
+#[test]
+fn a_lease_is_renewed_only_once_no_later_leader_can_count_its_silence() {
+    let mut rig = rig_with_a_silent_client();
+    rig.store_is_up = false;
+    let join_serial = rig.peer(A).joined;
+    let poll = rig.post(Request::Poll(Poll { client: A, join_serial, received: Serial::default() }));
+    assert_eq!(rig.wait(poll, Duration::from_secs(1)), None);
+    rig.store_is_up = true;
+    assert!(matches!(rig.wait(poll, TICK), Some(Ok(Reply::Notices { .. }))));
+    fail_over_without_a(&mut rig);
+    rig.pass(Duration::from_secs(8));
+    assert!(!rig.volume.tree.is_expired(A));
+}
