@@ -5,7 +5,7 @@ import os
 import time
 
 import pytest
-from harness import MIB, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
+from harness import MIB, attempt, eventually, expect, read_file, wait_until, write_file
 
 USER = 12345
 
@@ -14,7 +14,6 @@ def snapshots_of(lab, directory):
     return [row["name"] for row in json.loads(lab.catena("snapshot", "list", directory, "--json").stdout)]
 
 
-@known_issue("quota-refuses-overwrites-after-a-snapshot")
 @pytest.mark.parametrize("call", ["overwrite", "truncate"])
 def test_a_quota_allows_changes_to_a_file_whose_snapshot_is_gone(lab, call):
     lab.up(mounts=1)

@@ -240,7 +240,9 @@ impl Core {
 
     fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
         let state = &mut file.lock_in_valid_session()?;
-        self.committing(&file.inode, state, move |core, inode, state| core.sync_to_close(inode, state, closing))?;
+        self.committing(&file.inode, state, move |core, inode, state| {
+            core.sync_to_close(inode, state, closing)
+        })?;
         file.check_safe(state)
     }
 

@@ -52,7 +52,13 @@ impl Metrics {
         use Operation::*;
         let Request::Call(call) = request else { return None };
         let kind = match call.operation {
-            Lock { .. } | TestLock { .. } | Release | ReportSize { .. } | ConfirmLocks { .. } | AwaitFence { .. } | Leave => {
+            Lock { .. }
+            | TestLock { .. }
+            | Release
+            | ReportSize { .. }
+            | ConfirmLocks { .. }
+            | AwaitFence { .. }
+            | Leave => {
                 return None;
             }
             Lookup { .. }

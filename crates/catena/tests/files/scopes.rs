@@ -331,7 +331,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             discarded,
             after: then,
         }),
-        Operation::RequestQuota { inode, epoch, allocated_bytes: 9 },
+        Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0 },
         Operation::Reserve { inode, epoch, bytes: 0..9 },
         Operation::FinishWrite { inode, reserved: None },
         Operation::Append { inode, bytes: "x".into() },

@@ -56,8 +56,8 @@ impl Core {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
-            if let Some(allocated_bytes) = state.missing_quota_to_punch(&range) {
-                quota::ask(inode, &mut state, allocated_bytes)?;
+            if let Some(missing) = state.missing_quota_to_punch(&range) {
+                quota::ask(inode, &mut state, missing)?;
             } else if let Some(outcome) =
                 self.with_drained(inode, &mut state, |state| self.zero_drained_range(inode, state, &range))?
             {

@@ -203,8 +203,8 @@ impl Core {
                 self.await_appends(inode, state)?;
             } else if !state.may_buffer() {
                 owner::resume_writing(inode, state)?;
-            } else if let Some(allocated_bytes) = state.missing_quota(&range) {
-                quota::ask(inode, state, allocated_bytes)?;
+            } else if let Some(missing) = state.missing_quota(&range) {
+                quota::ask(inode, state, missing)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
                 && let Some(merged) = self.read_and_merge(inode, state, &range, run)?
             {

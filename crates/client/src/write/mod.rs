@@ -377,8 +377,8 @@ impl Core {
         }
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
-        if let Some(allocated_bytes) = state.missing_quota(&range) {
-            quota::ask(inode, state, allocated_bytes)?;
+        if let Some(missing) = state.missing_quota(&range) {
+            quota::ask(inode, state, missing)?;
             return Ok(None);
         }
         if !state.may_buffer() {

@@ -59,6 +59,16 @@ impl Tree {
         self.layouts_using(origin).any(|layout| layout.place(index) == Some(place))
     }
 
+    /// Whether a frozen chunk that this file replaces may stay stored, for a snapshot or for another file.
+    pub fn may_keep_replaced_chunks(&self, inode: InodeId) -> bool {
+        let origins = self.origins(inode).0.into_iter().map(|origin| origin.inode);
+        let is_shared = |origin| {
+            self.versions_using(origin).next().is_some()
+                || self.files_using(origin).any(|(user, _)| user != inode)
+        };
+        self.snapshots.holding(inode, ..).next().is_some() || origins.chain([inode]).any(is_shared)
+    }
+
     fn users_of(&self, origin: InodeId) -> impl Iterator<Item = InodeId> {
         let restored = self.frozen.restored_from.range((origin, InodeId(0))..=(origin, InodeId(u64::MAX)));
         std::iter::once(origin).chain(restored.map(|&(_, file)| file))

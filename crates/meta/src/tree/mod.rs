@@ -147,7 +147,9 @@ impl Tree {
                 }
                 set(&mut self.sessions, client, state);
             }
-            Change::Silence { client, seconds } => set(&mut self.silences, client, (seconds > 0).then_some(seconds)),
+            Change::Silence { client, seconds } => {
+                set(&mut self.silences, client, (seconds > 0).then_some(seconds))
+            }
             Change::Outcome { client, sequence, oldest_in_flight, outcome } => {
                 self.forget_outcomes(client, oldest_in_flight);
                 self.outcomes.insert((client, sequence), outcome);

@@ -224,7 +224,10 @@ impl Volume {
         self.check_room_for_versions(&waiter.operation)?;
         self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
-            Operation::Release | Operation::ReportSize { .. } | Operation::ConfirmLocks { .. } | Operation::Leave => return Ok(Reply::Done),
+            Operation::Release
+            | Operation::ReportSize { .. }
+            | Operation::ConfirmLocks { .. }
+            | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.context(), *parent, name, *want);
             }
@@ -255,13 +258,11 @@ impl Volume {
             Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
             Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
             Operation::TestLock { inode, lock } => return self.test_lock(waiter, *inode, *lock),
-            Operation::RequestQuota { inode, epoch, allocated_bytes } => {
-                return Ok(Reply::QuotaGrant(self.request_quota(
-                    client,
-                    *inode,
-                    *epoch,
-                    *allocated_bytes,
-                )?));
+            Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes } => {
+                let free_bytes = if self.tree.may_keep_replaced_chunks(*inode) { 0 } else { *copied_bytes };
+                let grant =
+                    self.request_quota(client, *inode, *epoch, allocated_bytes.saturating_sub(free_bytes))?;
+                return Ok(Reply::QuotaGrant(grant.saturating_add(free_bytes)));
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::OrderAppend { inode, bytes, oldest_pending: oldest } => {

@@ -112,10 +112,9 @@ impl Volume {
     fn await_confirmation(&mut self, waiter: &Waiter, inode: InodeId, holder: ClientId) -> Attempt {
         let can_answer = holder.0 & MOUNT_BIT != 0
             && self.sessions.get(&holder).is_some_and(|session| session.newest_level >= QUERIES_FROM);
-        let has_answered = self
-            .leases
-            .confirmed_locks
-            .is_some_and(|(client, locked, query)| (client, locked) == (holder, inode) && query > waiter.arrived);
+        let has_answered = self.leases.confirmed_locks.is_some_and(|(client, locked, query)| {
+            (client, locked) == (holder, inode) && query > waiter.arrived
+        });
         if !can_answer || has_answered || self.now.moment - waiter.since >= MAX_CONFIRMATION_WAIT {
             return Ok(());
         }

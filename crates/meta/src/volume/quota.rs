@@ -7,7 +7,8 @@
 //! Invariants:
 //! - Stored bytes and granted bytes together stay within the quota. Only an earlier leader's grants, grants
 //!   from before the quota was set, and writes in flight to shared files can take a volume over it.
-//! - A call that frees space is never refused for lack of space. Truncating into a frozen chunk takes space.
+//! - A call that frees space is never refused for lack of space. Truncating into a frozen chunk takes space, if a
+//!   snapshot or another file keeps that chunk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -176,7 +177,8 @@ impl Volume {
 
     /// Checks the quota for the copy that a repair will make, if a file of this size ends inside a frozen chunk.
     pub(super) fn check_quota_to_copy(&self, inode: InodeId, size: u64) -> Result<(), Error> {
-        let is_copied = self.tree.has_frozen_chunk(inode, size / CHUNK..size.div_ceil(CHUNK));
+        let is_copied = self.tree.has_frozen_chunk(inode, size / CHUNK..size.div_ceil(CHUNK))
+            && self.tree.may_keep_replaced_chunks(inode);
         self.check_quota_for(if is_copied { size % CHUNK } else { 0 })
     }
 

@@ -101,11 +101,20 @@ impl Session {
     }
 
     /// The answer to the waiting poll, if it is due.
-    fn take_poll(&mut self, durable_at_tick: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Gate, Reply)> {
+    fn take_poll(
+        &mut self,
+        durable_at_tick: Gate,
+        max_holds: u32,
+        now: Moment,
+    ) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
         let any = due.clone().next().is_some();
         let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
-        Some((ticket, self.renewable_at, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds }))
+        Some((
+            ticket,
+            self.renewable_at,
+            Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds },
+        ))
     }
 }
 
@@ -187,7 +196,13 @@ impl Volume {
             let inherited_silence = Duration::from_secs(self.tree.stored_silence(client).into());
             self.sessions.table.insert(
                 client,
-                Session { floor, joining, last_heard: self.now.moment, inherited_silence, ..Session::default() },
+                Session {
+                    floor,
+                    joining,
+                    last_heard: self.now.moment,
+                    inherited_silence,
+                    ..Session::default()
+                },
             );
             self.sessions.counts.add(client);
             match state {
@@ -302,7 +317,9 @@ impl Volume {
 
     fn store_silence(&mut self, client: ClientId, silence: Duration) {
         let seconds = silence.min(LEASE_EXPIRES_AFTER).as_secs() as u32;
-        if seconds > self.tree.stored_silence(client) && self.tree.format_level.allows(Feature::StoredSilences) {
+        if seconds > self.tree.stored_silence(client)
+            && self.tree.format_level.allows(Feature::StoredSilences)
+        {
             self.change(Change::Silence { client, seconds });
         }
     }
@@ -350,7 +367,9 @@ impl Volume {
                 silent.push((client, silence));
             }
         }
-        polls.into_iter().for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
+        polls
+            .into_iter()
+            .for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER {
                 self.end_session(client);

@@ -168,7 +168,9 @@ impl Notice {
     pub fn serial(&self) -> Serial {
         match self {
             Self::Recall(recall) => recall.serial,
-            Self::QuerySize { serial, .. } | Self::QueryLocks { serial, .. } | Self::RecallRange { serial, .. } => *serial,
+            Self::QuerySize { serial, .. }
+            | Self::QueryLocks { serial, .. }
+            | Self::RecallRange { serial, .. } => *serial,
         }
     }
 }

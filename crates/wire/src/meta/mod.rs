@@ -499,8 +499,12 @@ pub enum Operation {
         inode: InodeId,
         /// The epoch of the client's write lease.
         epoch: Epoch,
-        /// The allocated size that the file would have after the write.
+        /// The allocated size that the file would have after the write, plus `copied_bytes`.
         allocated_bytes: u64,
+        /// The size of the owner's uncommitted copies of frozen chunks, with the write's. They take no quota unless
+        /// something keeps the originals.
+        #[serde(default)]
+        copied_bytes: u64,
     },
     /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and
     /// before the first overwrite of the chunk in which the file may end, which must not overtake an
