@@ -1,10 +1,13 @@
 """What a call's answer promises about a write: that it is saved, whole, visible, or has not happened."""
 
 import os
+import re
+import select
 import signal
 import tarfile
 import time
 
+import pytest
 from harness import (
     CHUNK,
     HUNG,
@@ -43,6 +46,60 @@ def test_syncfs_saves_an_open_files_writes_or_fails(lab):
     lab.kill("mount-0")
     found = in_thread(read_file, there).result()
     expect(result != 0 or found == data, f"syncfs succeeded, and the file has {summary(found)}")
+
+
+def up_with_syncfs(lab):
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18):
+        pytest.skip("the kernel passes syncfs on to no FUSE mount")
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("there are no loop devices")
+    os.environ["CATENA_SYNCFS"] = "true"
+    lab.up()
+
+
+def test_syncfs_saves_writes_and_stores_on_a_mount_that_asks_for_it(lab):
+    up_with_syncfs(lab)
+    write_file(lab.path(0, "mapped"), b"old")
+    descriptor, data = os.open(lab.path(0, "written"), os.O_WRONLY | os.O_CREAT), os.urandom(5 * MIB)
+    lab.catena("remount", lab.path(0))
+    os.write(descriptor, data)
+    mapping = Mapping(os.open(lab.path(0, "mapped"), os.O_RDWR), PAGE)
+    mapping.store(0, b"new")
+    checked(libc.syncfs(descriptor))
+    lab.kill("mount-0")
+    found = [in_thread(read_file, lab.path(1, name)).result() for name in ("written", "mapped")]
+    expect(found == [data, b"new"], f"the files have {list(map(summary, found))}")
+
+
+def test_syncfs_reports_writes_that_a_crash_has_dropped(lab):
+    up_with_syncfs(lab)
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"data")
+    lab.crash("mount-0")
+    expect(libc.syncfs(descriptor) != 0, "syncfs succeeded")
+    assert isinstance(attempt(os.fsync, descriptor), OSError)
+    checked(libc.syncfs(descriptor))
+
+
+def test_a_mount_for_syncfs_stops_although_nobody_serves_it(lab):
+    up_with_syncfs(lab)
+    supervisor = os.pidfd_open(lab.supervisor("mount-0"))
+    lab.do("cut", "mount-0")
+    lab.do("crash", "mount-0")
+    signal.pidfd_send_signal(supervisor, signal.SIGTERM)
+    expect(select.select([supervisor], [], [], 20)[0], "the supervisor does not exit")
+
+
+def test_a_mount_for_syncfs_can_be_killed_as_the_last_in_its_namespace(lab):
+    up_with_syncfs(lab)
+    (point := lab.scratch / "alone").mkdir()
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    flags = ["--cache-mib=64", "--pid-file", pid_file := lab.scratch / "pid"]
+    mount = lab.spawn("unshare", "--mount", lab.binary, "mount", *cluster, *flags, point)
+    wait_until(lambda: "mounted on" in mount.output(), "the mount starts")
+    serving = os.pidfd_open(int(pid_file.read_text()))
+    os.kill(mount.pid, signal.SIGKILL)
+    expect(mount.has_ended(20) and select.select([serving], [], [], 20)[0], "a process of the mount hangs")
 
 
 def expect_whole_appends(large_path, small_path, length):

@@ -110,7 +110,9 @@ fn is_catena(device: u64) -> bool {
     let numbers = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
     let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
     let mounts = String::from_utf8_lossy(&mounts);
-    mounts.lines().any(|line| line.split(' ').nth(2) == Some(&numbers) && line.contains(" - fuse.catena "))
+    let has_type =
+        |line: &str| catena_mount::FILE_SYSTEM_TYPES.iter().any(|kind| line.contains(&format!(" - {kind} ")));
+    mounts.lines().any(|line| line.split(' ').nth(2) == Some(&numbers) && has_type(line))
 }
 
 /// In the order of their first chunks.

@@ -333,14 +333,18 @@ impl Core {
             })?;
             outcome = outcome.and(state.errors.check_writes_since(&errors));
         }
+        Ok(outcome.and(self.check_no_error_to_report()))
+    }
+
+    pub fn check_no_error_to_report(&self) -> Result<()> {
         // A file whose writes were dropped earlier is no longer watched.
         for inode in self.sessions.all().iter().flat_map(|session| self.inodes.of(session.volume)) {
             let state = inode.state.lock();
             if state.has_error_to_report() {
-                outcome = outcome.and(state.errors.check_safe_since(&state.errors.counts()));
+                state.errors.check_safe_since(&state.errors.counts())?;
             }
         }
-        Ok(outcome)
+        Ok(())
     }
 
     /// Opens the session on first use.

@@ -3,6 +3,7 @@
 //! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
 //! it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use catena_types::{InodeId, MAX_FILE_BYTES, Moment};
@@ -74,6 +75,19 @@ impl Client {
 
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
+    }
+
+    /// The files that have a writable handle.
+    pub fn open_for_writing(&self) -> BTreeSet<InodeId> {
+        self.core.handles.all().iter().filter(|file| file.options.write).map(|file| file.inode.id).collect()
+    }
+
+    /// Makes all of this client's writes durable. Fails for as long as a file has dropped writes that no sync of that
+    /// file has reported.
+    pub fn sync_all(&self) -> Result<()> {
+        let core = &self.core;
+        core.for_each_written(|inode| core.committing(inode, &mut inode.state.lock(), Core::sync))?;
+        core.check_no_error_to_report()
     }
 
     /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a

@@ -42,7 +42,7 @@ impl Client {
 
 impl Core {
     /// Runs `work` on every inode that may have unsynced writes, on several threads.
-    fn for_each_written(&self, work: impl Fn(&Arc<Inode>) -> Result<()> + Sync) -> Result<()> {
+    pub fn for_each_written(&self, work: impl Fn(&Arc<Inode>) -> Result<()> + Sync) -> Result<()> {
         let inodes = self.inodes.watched();
         let groups = Vec::from_iter(inodes.chunks(inodes.len().div_ceil(FLUSH_THREADS).max(1)));
         in_parallel(&groups, |group| group.iter().try_for_each(&work)).into_iter().collect()

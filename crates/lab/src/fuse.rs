@@ -76,9 +76,11 @@ impl Mounted {
 fn parse(line: &[u8]) -> Option<Mounted> {
     let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
     let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
-    let (_, minor) = str::from_utf8(fields.get(2)?).ok()?.split_once(':')?;
+    let (major, minor) = str::from_utf8(fields.get(2)?).ok()?.split_once(':')?;
+    let connection = (major.parse::<u32>().ok()? << 20 | minor.parse::<u32>().ok()?).to_string();
     let path = unescape(fields.get(4)?);
-    (*kind == b"fuse" || kind.starts_with(b"fuse.")).then(|| Mounted { path, connection: minor.into() })
+    matches!(kind.split(|byte| *byte == b'.').next()?, b"fuse" | b"fuseblk")
+        .then_some(Mounted { path, connection })
 }
 
 /// The kernel writes white space and backslashes as a backslash and three octal digits.

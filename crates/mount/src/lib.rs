@@ -30,7 +30,7 @@ mod workers;
 
 use std::path::PathBuf;
 
-pub use crate::fuse::{check_device, wanted_pages};
+pub use crate::fuse::{FILE_SYSTEM_TYPES, check_device, wanted_pages};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 pub use crate::supervisor::{Remount, RunningMount};
 
@@ -46,6 +46,10 @@ pub struct Config {
     /// Refuse every change
     #[arg(long)]
     pub read_only: bool,
+    /// Have `syncfs` and `sync` make this host's writes durable. Without this they save nothing. It needs root, a loop
+    /// device and Linux 6.18, and the mount's type becomes fuseblk.catena
+    #[arg(long, env = "CATENA_SYNCFS")]
+    pub syncfs: bool,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,
@@ -76,6 +80,9 @@ pub struct Config {
 ///
 /// This runs the calling program again, with the same arguments, and that process must call this function too.
 pub fn run(config: Config, settings: &str, on_ready: impl FnOnce()) -> anyhow::Result<()> {
+    if config.syncfs {
+        fuse::prepare_for_syncfs()?;
+    }
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),
         Err(_) => {

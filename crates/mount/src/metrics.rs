@@ -27,7 +27,7 @@ pub fn kind_of(opcode: u32) -> Option<usize> {
         SETLKW | INTERRUPT | FORGET | BATCH_FORGET | RELEASE | RELEASEDIR => None,
         READ => Some(0),
         WRITE | COPY_FILE_RANGE | FALLOCATE => Some(1),
-        FSYNC | FLUSH => Some(2),
+        FSYNC | SYNCFS | FLUSH => Some(2),
         CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 => Some(4),
         SETATTR | SETXATTR | REMOVEXATTR | SETLK => Some(4),
         _ => Some(3),

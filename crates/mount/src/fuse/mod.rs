@@ -1,6 +1,7 @@
 //! The kernel's side: the protocol's structures, the device, and mounting. Nothing here knows of Catena.
 
 pub mod abi;
+mod block_mount;
 pub mod caller;
 pub mod caller_memory;
 mod deadline;
@@ -12,12 +13,13 @@ mod read_ahead;
 mod request;
 pub mod slots;
 
+pub use block_mount::prepare_for_syncfs;
 pub use deadline::{until_blocked, with_deadline};
 pub use device::{
     Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, wanted_pages,
 };
 pub use inspections::Inspections;
 pub use mapped_nodes::MappedNodes;
-pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPE, MountPoint, Mounted, check_device};
+pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

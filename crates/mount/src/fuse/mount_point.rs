@@ -17,11 +17,15 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
 use super::ReadAheadSetting;
+use super::block_mount::{LoopDevice, hold_until_exit};
 use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
-pub const FILE_SYSTEM_TYPE: &str = "fuse.catena";
+const PLAIN_TYPE: &str = "fuse.catena";
+const BLOCK_TYPE: &str = "fuseblk.catena";
+/// The types that a mount may have in the kernel's tables.
+pub const FILE_SYSTEM_TYPES: [&str; 2] = [PLAIN_TYPE, BLOCK_TYPE];
 
 /// The major and minor number that identify a mount on its host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,12 +55,15 @@ impl MountPoint {
     }
 
     /// The kernel may have a lower limit than `max_request_bytes`.
-    pub fn mount(self, read_only: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
+    pub fn mount(self, read_only: bool, syncfs: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
         let page_limit = raise_page_limit().min(max_request_bytes / rustix::param::page_size());
         let options = format!("default_permissions,max_read={MAX_DATA_BYTES}");
-        let descriptor = match self.mount_directly(&options, read_only) {
+        let block_device = syncfs.then(LoopDevice::new).transpose()?;
+        let descriptor = match self.mount_directly(&options, read_only, block_device.as_ref()) {
             Ok(()) => Ok(self.descriptor),
-            Err(Errno::PERM | Errno::ACCESS) => mount_through_helper(&self.path, &options, read_only),
+            Err(Errno::PERM | Errno::ACCESS) if !syncfs => {
+                mount_through_helper(&self.path, &options, read_only)
+            }
             Err(error) => Err(error.into()),
         };
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
@@ -64,14 +71,21 @@ impl MountPoint {
         Ok((Device::negotiate(descriptor, page_limit)?, mounted))
     }
 
-    fn mount_directly(&self, options: &str, read_only: bool) -> rustix::io::Result<()> {
+    fn mount_directly(
+        &self,
+        options: &str,
+        read_only: bool,
+        block_device: Option<&LoopDevice>,
+    ) -> rustix::io::Result<()> {
         let (descriptor, uid, gid) = (self.descriptor.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
         let data =
             format!("{options},allow_other,fd={descriptor},rootmode=40000,user_id={uid},group_id={gid}");
         let data = CString::new(data).map_err(|_| Errno::INVAL)?;
         let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
         flags.set(MountFlags::RDONLY, read_only);
-        rustix::mount::mount("catena", &self.path, FILE_SYSTEM_TYPE, flags, data.as_c_str())
+        let (source, kind) =
+            block_device.map_or((Path::new("catena"), PLAIN_TYPE), |it| (&it.path, BLOCK_TYPE));
+        rustix::mount::mount(source, &self.path, kind, flags, data.as_c_str())
     }
 }
 
@@ -100,7 +114,12 @@ impl Mounted {
 
 impl Drop for Mounted {
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.0.as_deref().filter(|path| is_catena(path)).map(unmount) {
+        let Some(path) = self.0.as_deref().filter(|path| is_catena(path)) else { return };
+        if is_mounted_as(path, BLOCK_TYPE) {
+            // There may be no serving process to answer the kernel.
+            let _ = hold_until_exit(path);
+        }
+        if let Err(error) = unmount(path) {
             tracing::warn!("{error:#}");
         }
     }
@@ -127,9 +146,13 @@ fn open_device() -> Result<OwnedFd> {
 }
 
 fn is_catena(path: &Path) -> bool {
+    FILE_SYSTEM_TYPES.iter().any(|kind| is_mounted_as(path, kind))
+}
+
+fn is_mounted_as(path: &Path, kind: &str) -> bool {
     let escaped = path.to_string_lossy().replace('\\', "\\134").replace(' ', "\\040");
     let mounts = std::fs::read("/proc/self/mounts").unwrap_or_default();
-    String::from_utf8_lossy(&mounts).contains(&format!(" {escaped} {FILE_SYSTEM_TYPE} "))
+    String::from_utf8_lossy(&mounts).contains(&format!(" {escaped} {kind} "))
 }
 
 /// Detaches at once; files that are still open keep the connection until they are closed.

@@ -25,7 +25,9 @@ impl AsFd for ReadAheadSetting {
 impl ReadAheadSetting {
     /// Fails without root, or if `/sys` is read-only.
     pub(super) fn open(DeviceNumber(major, minor): DeviceNumber) -> Result<Self> {
-        let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
+        // Only a mount of the type `fuseblk` has the number of a real device.
+        let suffix = if major == 0 { "" } else { "-fuseblk" };
+        let path = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
         File::options().read(true).write(true).open(path).map(Self)
     }
 

@@ -78,8 +78,10 @@ impl Slot {
                 | FSYNCDIR
                 | IOCTL
         );
-        let is_idempotent =
-            matches!(header.opcode, OPEN | OPENDIR | FLUSH | FSYNC | RELEASE | RELEASEDIR | SETLK | SETLKW);
+        let is_idempotent = matches!(
+            header.opcode,
+            OPEN | OPENDIR | FLUSH | FSYNC | SYNCFS | RELEASE | RELEASEDIR | SETLK | SETLKW
+        );
         self.bytes.get(..header.length as usize).filter(|_| changes_nothing || is_idempotent)
     }
 }

@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use super::process::is_readable;
 use super::protocol::Channel;
-use crate::fuse::{DeviceNumber, FILE_SYSTEM_TYPE, with_deadline};
+use crate::fuse::{DeviceNumber, FILE_SYSTEM_TYPES, with_deadline};
 
 const MAX_WAITING_CALLERS: i32 = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -157,7 +157,8 @@ impl RunningMount {
         let path = unescape(line.split(|byte| *byte == b' ').nth(4)?);
         let line = String::from_utf8_lossy(line);
         let (major, minor) = line.split(' ').nth(2)?.split_once(':')?;
-        let (_, options) = line.split_once(&format!(" - {FILE_SYSTEM_TYPE} "))?;
+        let (_, options) =
+            FILE_SYSTEM_TYPES.iter().find_map(|kind| line.split_once(&format!(" - {kind} ")))?;
         // The mount's source comes first, and whoever mounted chose it.
         let (_, options) = options.rsplit_once(' ')?;
         let owner = options.split(',').find_map(|option| option.strip_prefix("user_id="))?.parse().ok()?;

@@ -71,7 +71,7 @@ struct Mount {
 impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
-        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
+        let (device, mounted) = mount_point.mount(options.read_only, options.syncfs, request_bytes)?;
         let listener = Listener::bind(mounted.device_number()?).context("cannot open the control socket")?;
         Ok(Self {
             read_ahead: mounted.read_ahead_setting(),
@@ -88,6 +88,7 @@ impl Mount {
             (old.cluster == new.cluster, "the cluster"),
             (old.subdir == new.subdir, "subdir"),
             (old.read_only == new.read_only, "read-only"),
+            (old.syncfs == new.syncfs, "syncfs"),
             (old.max_request_kib == new.max_request_kib, "max-request-kib"),
         ] {
             ensure!(is_same, "{name} cannot change while mounted; unmount, and mount again");

@@ -92,6 +92,8 @@ pub struct MountOptions {
     pub subdir: PathBuf,
     pub read_only: bool,
     pub max_request_kib: Option<u32>,
+    #[serde(default)]
+    pub syncfs: bool,
 }
 
 /// One end of a Unix socket that carries whole messages, with descriptors.
