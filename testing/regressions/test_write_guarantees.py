@@ -285,7 +285,6 @@ def test_an_overwrite_of_a_shared_file_changes_its_times(lab):
         expect(all(is_later), f"write {number} advanced mtime and ctime on each host: {is_later}")
 
 
-@known_issue("stat-shows-a-size-inside-a-write", sometimes=True)
 def test_stat_shows_no_size_inside_a_write_that_spans_two_chunks(lab):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), bytes(PAGE))

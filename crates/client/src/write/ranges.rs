@@ -10,6 +10,7 @@
 //!   a hole and asks meta about it.
 //! - A chunk takes no write from the moment its publication begins. Afterwards it is written through, like any other.
 //! - A call's parts are written in ascending order, so a reader of a growing file never sees zeros in their place.
+//! - A call is not split into parts past the end of the file, or a `stat` could show a size at which no call ended.
 //! - Consecutive chunks past the size are published together, so losing this host leaves no hole before the new end.
 //! - Once a send has failed nothing more is published. Open handles report the failure, and meta fences the file.
 
@@ -101,7 +102,11 @@ impl Core {
         let buffers = !range.is_empty() && is_leased(offset / CHUNK);
         let end =
             indexes(&range).find(|&index| is_leased(index) != buffers).map_or(range.end, |it| it * CHUNK);
-        if buffers {
+        if end < range.end && end > state.attributes.size {
+            // The file's size would end between the parts for a while.
+            write.lease_requests(state, offset).left = 0;
+            return self.publish_ranges(&write.file.inode, state, indexes(&range)).map(|()| None);
+        } else if buffers {
             return self.buffer_leased(state, write, offset..end);
         }
         let bytes = &write.bytes[..(end - offset) as usize];
@@ -149,6 +154,10 @@ impl Core {
         let Some(start) = needed.clone().find(is_wanted).filter(|_| requests.left > 0) else {
             return Ok(true);
         };
+        let follows_unleased = start > needed.start && state.leased_chunk(start - 1).is_none();
+        if follows_unleased && start * CHUNK > state.attributes.size {
+            return Ok(true);
+        }
         // Asking for a chunk that this client has leased would recall it.
         let end =
             (start..needed.end).find(|&index| state.leased_chunk(index).is_some()).unwrap_or(needed.end);
