@@ -3,7 +3,6 @@
 //! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
 //! it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use catena_types::{InodeId, MAX_FILE_BYTES, Moment};
@@ -77,15 +76,11 @@ impl Client {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
-    /// The files that have a writable handle.
-    pub fn open_for_writing(&self) -> BTreeSet<InodeId> {
-        self.core.handles.all().iter().filter(|file| file.options.write).map(|file| file.inode.id).collect()
-    }
-
-    /// Makes all of this client's writes durable. Fails for as long as a file has dropped writes that no sync of that
+    /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
         let core = &self.core;
+        core.drop_pages_of(|state| state.writable_opens > 0)?;
         core.for_each_written(|inode| core.committing(inode, &mut inode.state.lock(), Core::sync))?;
         core.check_no_error_to_report()
     }
@@ -262,7 +257,12 @@ impl Core {
 
     /// If this is the file's only writable handle, the commit that publishes its writes also gives up ownership. That
     /// saves meta a commit, and the file's next reader a recall. A later write acquires ownership again.
-    fn sync_to_close(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, closing: Closing) -> Result<()> {
+    fn sync_to_close(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        closing: Closing,
+    ) -> Result<()> {
         inode.await_write_backs(state)?;
         // A mapping may outlive a flush, and would lose its pages with the ownership.
         let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;

@@ -202,7 +202,7 @@ impl State {
 }
 
 impl Core {
-    fn drop_pages_of(&self, is_wanted: impl Fn(&State) -> bool) -> Result<()> {
+    pub fn drop_pages_of(&self, is_wanted: impl Fn(&State) -> bool) -> Result<()> {
         let mut inodes = Vec::from_iter(self.handles.all().iter().map(|file| file.inode.clone()));
         inodes.retain(|inode| is_wanted(&inode.state.lock()));
         inodes.iter().for_each(|inode| inode.state.lock().drop_pages(false));

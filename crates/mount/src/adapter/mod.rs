@@ -250,10 +250,7 @@ impl Adapter {
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
-            opcode::SYNCFS => {
-                client.open_for_writing().into_iter().for_each(|inode| self.write_back_stores(inode));
-                client.sync_all().errno().map(encode)
-            }
+            opcode::SYNCFS => client.sync_all().errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;

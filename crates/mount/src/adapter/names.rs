@@ -236,7 +236,7 @@ impl Adapter {
 
     /// A rename or a link makes the file's writes durable, and the stores to its mappings are among them. Only a drop
     /// makes the kernel write pages back.
-    pub(super) fn write_back_stores(&self, inode: InodeId) {
+    fn write_back_stores(&self, inode: InodeId) {
         if self.client.is_open_for_writing(inode) {
             self.files.drop_pages(inode);
         }
