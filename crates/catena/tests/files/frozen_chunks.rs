@@ -49,7 +49,7 @@ fn snapshots_keep_their_bytes_through_random_changes_and_restores_and_all_space_
         reader.shutdown().unwrap();
     };
     let mut host = 0;
-    for step in 0..setting("MODEL_STEPS", 120) {
+    for step in 0..setting("MODEL_STEPS", 150) {
         host ^= usize::from(random.random_bool(0.5));
         match random.random_range(0..20) {
             choice if choice < 4 || snapshots.is_empty() => {
@@ -84,6 +84,9 @@ fn snapshots_keep_their_bytes_through_random_changes_and_restores_and_all_space_
     snapshots.into_iter().for_each(check_and_delete);
     eventually("only the live file counts", || used_bytes(&cluster) <= model.len());
     assert_same(&files[1 - host].contents(), &model);
+    let newcomer = cluster.client();
+    assert_same(&load(&newcomer, "file"), &model);
+    newcomer.shutdown().unwrap();
     files.into_iter().for_each(File::close);
     clients[0].unlink(ROOT, b"file").unwrap();
     eventually("all space is back", || {

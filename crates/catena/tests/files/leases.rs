@@ -63,8 +63,13 @@ fn stat_sees_buffered_writes_and_rename_and_time_make_them_durable() {
     assert_eq!(load(&other, "forgotten"), b"never synced");
 }
 
-#[test]
-fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file() {
+fn append_early(file: &File, bytes: &[u8]) -> catena_client::Result<()> {
+    let kernel_offset = KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
+    file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default())
+}
+
+/// Runs `then` on the handle of a shared file of `CHUNK + 1` bytes, whose latest append has returned and will be lost.
+fn after_a_lost_append(then: impl FnOnce(&Cluster, &File)) {
     let cluster = Cluster::up();
     let [appender, first, second] = cluster.clients().map(|client| File::open(&client, "log"));
     appender.write(0, &pattern(1, CHUNK + 1));
@@ -72,16 +77,28 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     let chains = Chains::of(&cluster);
     let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
     chains.0.delete(chain, last, Epoch(u64::MAX), Deadline::default()).unwrap();
-    let append = |bytes: &[u8]| {
-        let kernel_offset =
-            KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
-        appender.client.write_for_kernel(appender.handle, kernel_offset, bytes, WriteOptions::default())
-    };
     // These two keep the file shared.
     let overwrite = |file: &File| file.write(0, b"taking turns");
     [&first, &second].into_iter().cycle().take(8).for_each(overwrite);
     while_watching(vec![Box::new(|| overwrite(&first)), Box::new(|| overwrite(&second))], || {
-        append(b"has no chunk to go in").unwrap();
+        append_early(&appender, b"has no chunk to go in").unwrap();
+        then(&cluster, &appender);
+    });
+}
+
+#[test]
+fn a_large_append_does_not_follow_one_that_is_lost() {
+    after_a_lost_append(|cluster, appender| {
+        // It too may return before the loss is known.
+        assert!(matches!(errno(append_early(appender, &pattern(2, CHUNK))), None | Some(libc::EIO)));
+        assert_eq!(errno(appender.client.fsync(appender.handle)), Some(libc::EIO));
+        assert_eq!(cluster.client().getattr(appender.inode).unwrap().size, CHUNK as u64 + 1);
+    });
+}
+
+#[test]
+fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file() {
+    after_a_lost_append(|_, appender| {
         // A write across the end needs ownership.
         let written = appender.client.write(appender.handle, CHUNK as u64, &pattern(2, CHUNK));
         assert_eq!(errno(written), Some(libc::EIO));
