@@ -14,7 +14,7 @@ use crate::{LIMIT, MIB, eventually, lab, lacks, open};
 pub fn map(file: &File) -> Option<MmapMut> {
     // SAFETY: the tests change the file under the mapping on purpose, and look only through `peek`.
     let mapped = unsafe { MmapMut::map_mut(file) };
-    let old_kernel = mapped.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENODEV));
+    let old_kernel = mapped.is_err() && !catena_lab::kernel_is_at_least(6, 6);
     let mapped = (!lacks(!old_kernel, "Linux 6.6")).then(|| mapped.unwrap())?;
     // Other tests fork, and a child's `exec` would write back the pages that this one means to leave dirty.
     mapped.advise(memmap2::Advice::DontFork).unwrap();

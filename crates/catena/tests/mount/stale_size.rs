@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use catena_lab::{Confinement, Lab};
+use catena_lab::kernel_is_at_least;
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
@@ -135,12 +136,6 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
     }
 }
 
-fn kernel_is_at_least(major: u32, minor: u32) -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let numbers = release.split(|letter: char| !letter.is_ascii_digit()).take(2);
-    numbers.map(|number| number.parse::<u32>().unwrap()).ge([major, minor])
-}
-
 /// As `through`, but both entries of the ring are written over before the operation starts.
 fn without_trace(ring: &mut IoUring, operation: squeue::Entry) -> i32 {
     let (gate, mut opener) = std::io::pipe().unwrap();
@@ -227,9 +222,10 @@ fn one_call_can_ask_not_to_append() {
         assert_eq!(overwrite(b"O", 0), Err(rustix::io::Errno::OPNOTSUPP));
         return assert_eq!(fs::read(&there).unwrap(), b"ours ");
     }
-    if lacks(overwrite(b"O", 0) != Err(rustix::io::Errno::OPNOTSUPP), "Linux 6.9") {
+    if lacks(kernel_is_at_least(6, 9), "Linux 6.9") {
         return;
     }
+    assert_eq!(overwrite(b"O", 0), Ok(1));
     open(&there).write_all_at(b"theirs", 5).unwrap();
     assert_eq!(overwrite(b"T", 5), Ok(1));
     assert_eq!(fs::read(&there).unwrap(), b"Ours Theirs");
@@ -301,11 +297,10 @@ fn nor_does_one_that_came_through_a_ring() {
         assert_eq!(fs::read(&there).unwrap(), [7; 8192], "allocated: {has_allocated}");
         if has_allocated {
             file.set_len(5).unwrap();
-        } else if lacks(
-            through(&mut ring, opcode::Ftruncate::new(descriptor, 5).build()) != -libc::EINVAL,
-            "Linux 6.9",
-        ) {
+        } else if lacks(kernel_is_at_least(6, 9), "Linux 6.9") {
             return;
+        } else {
+            assert_eq!(through(&mut ring, opcode::Ftruncate::new(descriptor, 5).build()), 0);
         }
         assert_eq!(fs::read(&there).unwrap(), [7; 5]);
     }

@@ -93,7 +93,7 @@ fn stores_to_a_mapping_that_a_quota_refuses_are_reported_through_new_descriptors
         file.set_len(16 * MIB as u64).unwrap();
         // SAFETY: nothing else changes the file while it is mapped.
         let mut map = match unsafe { memmap2::MmapMut::map_mut(&file) } {
-            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {
+            Err(_) if !catena_lab::kernel_is_at_least(6, 6) => {
                 return eprintln!("skipped: this test needs Linux 6.6");
             }
             map => map.unwrap(),

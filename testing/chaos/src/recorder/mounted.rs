@@ -62,7 +62,7 @@ impl Host for Mounted {
         let map = || self.mapper.map(&descriptor, mode.access != Access::Read).map_err(|error| errno(&error));
         let mapping = match (mode.mapped != Mapped::No).then(map).transpose() {
             // Before Linux 6.6 there are no shared mappings.
-            Err(Errno::NODEV) => None,
+            Err(Errno::NODEV) if !catena_lab::kernel_is_at_least(6, 6) => None,
             mapping => mapping?,
         };
         Ok(Box::new(Opened { descriptor, mode, mapping, sees_callers: self.sees_callers }))
