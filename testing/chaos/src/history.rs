@@ -18,6 +18,9 @@ pub type Time = u64;
 pub const SECOND: Time = 1_000_000_000;
 pub const NEVER: Time = Time::MAX;
 
+/// Well within a session's lease. It includes the time that a hit allows for reconnecting.
+const MAX_HARMLESS_SILENCE: Time = 7 * SECOND;
+
 pub const CALLS_FILE: &str = "calls.jsonl";
 pub const AUDIT_FILE: &str = "audit.jsonl";
 pub const FAULTS_FILE: &str = "faults.json";
@@ -260,6 +263,16 @@ pub struct Hit {
     pub until: Time,
     /// While it is being replaced, its paths lead to the empty directory beneath it.
     pub killed: bool,
+    /// It was paused or partitioned, and kept its memory.
+    #[serde(default)]
+    pub is_silence: bool,
+}
+
+impl Hit {
+    /// Whether the host may have lost its session, and with it its locks and unsynced writes.
+    fn may_cost_session(&self) -> bool {
+        !self.is_silence || self.until.saturating_sub(self.from) > MAX_HARMLESS_SILENCE
+    }
 }
 
 /// The time from the SIGKILL of a mount's serving process until its exit. This is not a [`Hit`], and excuses much less.
@@ -322,7 +335,7 @@ impl History {
         call.writes()
             && call.answered()
             && !self.durable.contains(&call.id)
-            && self.timeline.hits_during(call.host, opened, NEVER).next().is_some()
+            && self.timeline.losses_during(call.host, opened, NEVER).next().is_some()
     }
 
     /// When the call's descriptor was opened; for a call by path, its own start.
@@ -353,7 +366,11 @@ impl Timeline {
     }
 
     pub fn begin_hit(&mut self, host: u16, killed: bool) {
-        self.hits.push(Hit { host, from: now(), until: NEVER, killed });
+        self.hits.push(Hit { host, from: now(), until: NEVER, killed, is_silence: false });
+    }
+
+    pub fn begin_silence(&mut self, host: u16) {
+        self.hits.push(Hit { host, from: now(), until: NEVER, killed: false, is_silence: true });
     }
 
     pub fn end_hit(&mut self, host: u16, until: Time) {
@@ -363,6 +380,11 @@ impl Timeline {
 
     pub fn hits_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
         self.hits.iter().filter(move |hit| hit.host == host && hit.from <= until && from <= hit.until)
+    }
+
+    /// The hits that excuse an error, a lost lock or a lost write. A short silence excuses only waiting.
+    pub fn losses_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
+        self.hits_during(host, from, until).filter(|hit| hit.may_cost_session())
     }
 
     pub fn crashes_of(&self, host: u16) -> impl Iterator<Item = &ProcessCrash> {

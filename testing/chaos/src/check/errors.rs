@@ -1,4 +1,4 @@
-//! Checks errors. No error may reach an application unless its own host was hit, or the error reports writes
+//! Checks errors. No error may reach an application unless its own host was lost, or the error reports writes
 //! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
 
 use std::collections::HashMap;
@@ -23,7 +23,8 @@ pub fn check(history: &History) -> Vec<Violation> {
 }
 
 fn is_excused(history: &History, call: &Call) -> bool {
-    let was_hit = || history.timeline.hits_during(call.host, history.opened(call), call.end).next().is_some();
+    let was_hit =
+        || history.timeline.losses_during(call.host, history.opened(call), call.end).next().is_some();
     match call.reply {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
         Reply::Failed(errno) => {
@@ -47,7 +48,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
     let inherits =
         || on_file().any(|sync| is_failed_sync(sync) && sync.end > opened && sync.start < call.end);
     let is_unreported = |write: &Call| {
-        let last_hit = history.timeline.hits_during(call.host, history.opened(write), opened).last();
+        let last_hit = history.timeline.losses_during(call.host, history.opened(write), opened).last();
         last_hit.is_some_and(|hit| {
             let clears =
                 |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
@@ -145,6 +146,19 @@ mod tests {
         sketch.through(bystander, Request::Stat, EIO);
         sketch.through(old, Request::Stat, Reply::Failed(libc::ENOENT));
         assert_eq!(verdict(&sketch), ["an error reached an application"; 3]);
+    }
+
+    #[test]
+    fn a_short_silence_excuses_no_error() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(1, "file");
+        sketch.hit(1);
+        sketch.through(file, Request::Stat, EIO);
+        let mut history = sketch.history();
+        history.timeline.hits[0].is_silence = true;
+        assert_eq!(check(&history).len(), 1);
+        history.timeline.hits[0].until += 10 * crate::history::SECOND;
+        assert!(check(&history).is_empty());
     }
 
     #[test]

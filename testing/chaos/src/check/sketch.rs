@@ -66,7 +66,13 @@ impl Sketch {
     }
 
     pub fn history(&self) -> History {
-        let hits = self.hits.iter().map(|&(host, from)| Hit { host, from, until: from + 5, killed: false });
+        let hits = self.hits.iter().map(|&(host, from)| Hit {
+            host,
+            from,
+            until: from + 5,
+            killed: false,
+            is_silence: false,
+        });
         let process_crashes = self.process_crashes.clone();
         History::new(
             self.calls.clone(),

@@ -119,7 +119,13 @@ mod tests {
             named_after: None,
         };
         history.timeline.episodes.push(episode);
-        history.timeline.hits.push(Hit { host: victim, from: 0, until: 9 * SECOND, killed: false });
+        history.timeline.hits.push(Hit {
+            host: victim,
+            from: 0,
+            until: 9 * SECOND,
+            killed: false,
+            is_silence: true,
+        });
         history.timeline.crash = 2 * HANG;
         measure(&history)
     }

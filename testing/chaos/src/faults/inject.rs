@@ -147,7 +147,10 @@ impl<'a> Injector<'a> {
         let roommates: String = fault.roommates.iter().map(|roommate| format!(" {roommate}")).collect();
         self.note(format!("{} {node}{roommates}{neighbour} for {:.1?}", fault.action.name(), fault.length));
         if node.kind == Kind::Mount && !fault.action.replaces_process() {
-            self.timeline.begin_hit(node.index, fault.action == Action::Kill);
+            match fault.action {
+                Action::Kill => self.timeline.begin_hit(node.index, true),
+                _ => self.timeline.begin_silence(node.index),
+            }
             self.hit_python_host(fault)?;
         }
         match fault.action {
@@ -252,7 +255,10 @@ impl<'a> Injector<'a> {
     fn hit_python_host(&mut self, fault: &Fault) -> Result<()> {
         let mount = fault.node.index;
         if matches!(fault.action, Action::Kill | Action::Pause) {
-            self.timeline.begin_hit(FIRST_PYTHON_HOST + mount, false);
+            match fault.action {
+                Action::Kill => self.timeline.begin_hit(FIRST_PYTHON_HOST + mount, false),
+                _ => self.timeline.begin_silence(FIRST_PYTHON_HOST + mount),
+            }
             self.python_hosts.signal(mount, Signal::STOP);
         }
         if fault.action == Action::Kill { self.python_hosts.kill(mount) } else { Ok(()) }

@@ -168,7 +168,7 @@ fn check_file(history: &History, calls: &[&Call]) -> Vec<Violation> {
 /// Whether it is a size that may include a record which was then lost with its host.
 fn may_count(history: &History, look: &Call, missing: &[&Call]) -> bool {
     let lingers = |append: &&Call| {
-        let loss = history.timeline.hits_during(append.host, append.start, NEVER).next();
+        let loss = history.timeline.losses_during(append.host, append.start, NEVER).next();
         append.start < look.end && loss.is_none_or(|hit| look.start < hit.until.saturating_add(CLIENT_LEASE))
     };
     look.request == Request::Stat && missing.iter().any(lingers)

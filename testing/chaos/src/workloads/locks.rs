@@ -85,7 +85,7 @@ fn holds<'a>(history: &History, calls: &[&'a Call]) -> Vec<Hold<'a>> {
         let release = calls.get(index + 1 + usize::from(read.is_some())).copied();
         let proven = read.filter(|read| read.answered()).map_or(0, |read| read.start);
         let released = release.map_or(NEVER, |release| release.start);
-        let hits = history.timeline.hits_during(lock.host, lock.start, released);
+        let hits = history.timeline.losses_during(lock.host, lock.start, released);
         Some(Hold {
             lock,
             release,

@@ -49,7 +49,7 @@ fn is_right(history: &History, calls: &[&Call]) -> bool {
             // A lost host's rename can still arrive between the two looks.
             (true, true) => {
                 !rename.answered()
-                    && history.timeline.hits_during(rename.host, rename.start, rename.end).next().is_some()
+                    && history.timeline.losses_during(rename.host, rename.start, rename.end).next().is_some()
             }
             (false, false) => false,
         },

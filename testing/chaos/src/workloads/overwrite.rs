@@ -156,9 +156,17 @@ fn check_cell(
     let is_void = |stamp: &Stamp| {
         !published.contains(stamp) && writes.get(stamp).is_some_and(|write| may_be_lost(write))
     };
-    reads.retain(|(stamp, _)| !is_void(stamp));
-    let writes = writes.iter().filter(|(stamp, write)| range(write).contains(&cell) && !is_void(stamp));
-    register::check(&writes.map(|(stamp, write)| (*stamp, *write)).collect::<Vec<_>>(), &reads)
+    let kept = writes.iter().filter(|(stamp, write)| range(write).contains(&cell) && !is_void(stamp));
+    let kept = Vec::from_iter(kept.map(|(stamp, write)| (*stamp, *write)));
+    // Its own host may read such a write, but only until another has replaced it.
+    for (stamp, read) in reads.extract_if(.., |(stamp, _)| is_void(stamp)) {
+        let lost = writes[&stamp];
+        let between = kept.iter().find(|(_, write)| lost.end < write.start && write.settled() < read.start);
+        if let Some(&(_, later)) = between {
+            return Some(Violation::new("a stale read found a write that was lost", [lost, later, read]));
+        }
+    }
+    register::check(&kept, &reads)
 }
 
 fn range(call: &Call) -> Range<u64> {
@@ -232,6 +240,16 @@ mod tests {
         assert_eq!(seeing(&sketch, 1, &[(2, 32)]).verdict(check), "");
         let rewritten = sketch.and(1, "file", write(0, 32, 3), Reply::Done);
         assert!(seeing(&rewritten, 2, &[(2, 32)]).verdict(check).contains("stale"));
+    }
+
+    #[test]
+    fn a_woken_host_must_not_read_its_old_buffer() {
+        let (mut sketch, file) = written_once();
+        sketch.through(file, write(0, 32, 2), Reply::Done);
+        sketch.hit(0);
+        assert_eq!(seeing(&sketch, 0, &[(2, 32)]).verdict(check), "");
+        let rewritten = sketch.and(1, "file", write(0, 32, 3), Reply::Done);
+        assert!(seeing(&rewritten, 0, &[(2, 32)]).verdict(check).contains("stale"));
     }
 
     #[test]

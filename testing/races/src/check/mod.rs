@@ -64,10 +64,18 @@ fn was_cut_short(call: &Call) -> bool {
     call.may_crash && call.errno() == Some(libc::EIO)
 }
 
-/// Whether the call's host had begun to write the file. If a crash loses the write, reads fail until the next `open`.
-fn follows_own_write(call: &Call, calls: &[Call]) -> bool {
+/// Whether the call's host had begun a write to the file that it had not synced before the call. If a crash loses the
+/// write, reads fail until the next `open`.
+fn follows_unsynced_write(call: &Call, calls: &[Call]) -> bool {
     let is_own = |other: &&Call| other.host == call.host && other.inode == call.inode;
-    calls.iter().filter(is_own).any(|other| writes(other) && other.time.start <= call.time.end)
+    let own = || calls.iter().filter(is_own);
+    let is_synced = |write: &Call| {
+        let mut later = own().filter(|it| it.thread == write.thread && it.time.start >= write.time.start);
+        let word =
+            later.find(|it| it.errno().is_some() || matches!(it.request, Request::Sync | Request::Close));
+        word.is_some_and(|word| word.errno().is_none() && word.time.end < call.time.start)
+    };
+    own().any(|other| writes(other) && other.time.start <= call.time.end && !is_synced(other))
 }
 
 /// Whether a frail host had begun to write or create the call's file. A rename does not say which file it moves.
@@ -140,7 +148,7 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
         {
             true
         }
-        (Request::Read(_), libc::EIO) if call.may_crash => follows_own_write(call, calls),
+        (Request::Read(_), libc::EIO) if call.may_crash => follows_unsynced_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
         (request, libc::EINTR) => call.may_expire() && request.changes_contents(),
@@ -170,7 +178,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
         (&Request::Peek(at), Answer::Cells(cells))
-            if cells.is_empty() && call.may_crash && !follows_own_write(call, calls) =>
+            if cells.is_empty() && call.may_crash && !follows_unsynced_write(call, calls) =>
         {
             vec![contents::Step::Peek(at, 0)]
         }

@@ -114,6 +114,9 @@ fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_
     assert!(is_explained(SMALL, &history(true, true)) && is_explained(SMALL, &history(false, false)));
     assert!(!is_explained(SMALL, &history(true, false)));
     assert!(!is_explained(SMALL, &[failed(0..1, Request::Read(0..8))]));
+    let after_sync = |synced| [write(0, 0..1, 0, 1..2), synced, failed(4..5, Request::Read(0..8))];
+    assert!(is_explained(SMALL, &after_sync(failed(2..3, Request::Sync))));
+    assert!(!is_explained(SMALL, &after_sync(call(0, 2..3, Request::Sync, Answer::Done))));
 }
 
 #[test]

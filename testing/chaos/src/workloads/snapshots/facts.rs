@@ -178,7 +178,7 @@ impl Fact {
 fn is_certain(history: &History, change: &Call, until: Time) -> bool {
     let timeline = &history.timeline;
     let host_failed = || {
-        timeline.hits_during(change.host, history.opened(change), until).next().is_some()
+        timeline.losses_during(change.host, history.opened(change), until).next().is_some()
             || timeline
                 .crashes_of(change.host)
                 .any(|crash| change.start <= crash.until && crash.from <= until)
