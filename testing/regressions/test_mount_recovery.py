@@ -4,8 +4,20 @@ import os
 import resource
 import signal
 import time
+from pathlib import Path
 
-from harness import MIB, attempt, expect, in_thread, known_issue, libc, wait_until, write_file
+from harness import (
+    MIB,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    wait_until,
+    write_file,
+)
 
 PROCESS_MRELEASE = 448
 
@@ -62,3 +74,23 @@ def test_open_files_survive_the_death_of_the_supervisor(lab):
         found = attempt(os.pread, descriptor, 4, 0)
         expect(found == b"data", f"a read gives {found!r}")
         time.sleep(0.1)
+
+
+def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):
+    """On older kernels an unmount can wait for a page. Here it waits for the mount point's file system."""
+    lab.up()
+    point = lab.path(0, "directory/point")
+    point.mkdir(parents=True)
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    mount = lab.spawn(lab.binary, "mount", *cluster, "--cache-mib=64", point)
+    wait_until(point.is_mount, "the inner mount starts")
+    os.write(os.open(point / "file", os.O_WRONLY | os.O_CREAT), b"unsynced")
+    serving = Path(f"/proc/{mount.pid}/task/{mount.pid}/children").read_text().split()[0]
+    lab.do("pause", "mount-0")
+    mount.kill(signal.SIGTERM)
+    has_stopped = eventually(lambda: not Path(f"/proc/{serving}").exists())
+    expect(has_stopped, "the serving process is not told to stop")
+    expect(read_file(lab.path(1, "file")) == b"unsynced", "the last writes are lost")
+    assert not mount.has_ended(), "the unmount was not stuck"
+    mount.kill(signal.SIGTERM)
+    expect(mount.has_ended(30), "the supervisor ignores a second signal")

@@ -16,6 +16,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -36,6 +37,9 @@ pub const STOP_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
 pub const OOM_SCORE_FILE: &str = "/proc/self/oom_score_adj";
 /// How long a replacement may take to reach the cluster. The old process serves meanwhile.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the serving process goes on serving while an unmount does not return.
+const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(5);
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Mounts, calls `on_ready`, and keeps a serving process running until the file system is unmounted or a signal
 /// arrives.
@@ -51,11 +55,26 @@ pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> R
     on_ready();
 
     let supervised = supervisor.supervise(&mut process, &mut mount);
-    mount.mounted = None;
-    supervised?;
-    supervisor.stop(&mut process)?;
+    let unmounting = begin_unmounting(mount.mounted.take());
+    let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
+    // Closing the device fails the requests that the unmount may still be waiting for.
+    drop((process, mount, supervisor.watchdog.take()));
+    while unmounting.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        supervisor.check_signals();
+    }
+    stopped?;
     tracing::info!("unmounted {}", path.display());
     Ok(())
+}
+
+/// Returns once the unmount has ended, which disconnects the channel, or has had its time. Some kernels make it wait
+/// for a page that is being read, and in an outage only an order to stop ends that read.
+fn begin_unmounting(mounted: Option<Mounted>) -> Receiver<()> {
+    let (running, ended) = channel();
+    // If no thread can be started, the closure is dropped here, which unmounts too.
+    let _ = std::thread::Builder::new().name("unmount".into()).spawn(move || drop((mounted, running)));
+    let _ = ended.recv_timeout(UNMOUNT_TIMEOUT);
+    ended
 }
 
 /// What the supervisor holds for the kernel's side of the mount.
