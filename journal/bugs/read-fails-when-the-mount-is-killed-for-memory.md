@@ -1,12 +1,19 @@
-# A read gives `EIO` when the serving process is killed for memory
+# A read gave `EIO` when the serving process was killed for memory
 
-**Status:** open. **Kind:** broken promise. **Area:** other.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** other.
 
 **How it showed.** A read that was in flight failed, where it should be served again by the new process.
 
 **Cause.** The kernel takes a request off its list before it copies the reply. If the OOM killer has already freed the reply's memory, the copy fails
 and ends the request.
 
-**Fix.** Not yet attempted. Keep the cache and the read buffers in shared anonymous memory, which the OOM killer does not free early.
+**Fix.** All of a serving process's buffers lie in one shared mapping, which the OOM killer does not unmap, and any other reply is first copied to a
+buffer. Still open: if the host has swap and a page of the reply has been swapped out at the moment of a kill, the copy fails as before. Locking the
+buffers would prevent that, but needs a privilege that a mount may lack, and would keep the whole cache from being swapped.
 
-**Test.** `test_reads_are_served_again_after_a_kill_for_memory` in `testing/regressions/test_mount_recovery.py`.
+**Cost.** One more copy of each reply that is not file data. A mount's cache counts as shared memory, has huge pages only from Linux 6.1, and is freed only when
+the killed process exits. The process reserves 8 TiB of addresses; where that is refused, it warns and works as before. The processor time of reads and
+writes did not change by more than the noise of a busy machine, about 25%.
+
+**Test.** None for swap, which a test cannot turn on without changing the whole machine. For the kill,
+`test_reads_are_served_again_after_a_kill_for_memory` in `testing/regressions/test_mount_recovery.py`.

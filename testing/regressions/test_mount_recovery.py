@@ -22,7 +22,6 @@ from harness import (
 PROCESS_MRELEASE = 448
 
 
-@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
 def test_reads_are_served_again_after_a_kill_for_memory(lab):
     lab.up()
     write_file(lab.path(1, "file"), os.urandom(32 * MIB))

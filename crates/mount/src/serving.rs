@@ -19,7 +19,7 @@ use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::{Device, MappedNodes, ReadAheadSetting, slots};
+use crate::fuse::{Device, MappedNodes, ReadAheadSetting, reply_memory, slots};
 use crate::memory::Memory;
 use crate::supervisor::protocol::{Channel, MountOptions, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
@@ -103,6 +103,11 @@ impl Server {
         catena_wire::prioritise_connections();
         let call_bytes = (config.call_memory_mib as usize) << 20;
         let zero_copy_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
+        if let Err(error) = reply_memory::reserve() {
+            tracing::warn!(
+                "cannot map shared memory, so a read can fail if this process is killed for memory: {error}"
+            );
+        }
         Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
         let prepared = Client::prepare(catena_client::Config { is_mount: true, ..config.client.clone() })
             .context("cannot reach the cluster")?;

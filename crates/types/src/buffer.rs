@@ -6,6 +6,7 @@
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{NonNull, null_mut};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,6 +20,22 @@ const SKEW_BYTES: usize = 64;
 const DEFAULT_LIMIT_BYTES: usize = 512 << 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_LIMIT_BYTES));
+static SOURCE: OnceLock<&'static dyn BufferSource> = OnceLock::new();
+
+/// Gives buffers their memory, in a process that needs a special kind.
+///
+/// # Safety
+///
+/// What `take` returns must be initialised, page-aligned, and the caller's alone until it is given back.
+pub unsafe trait BufferSource: Sync {
+    /// Returns `reserved_bytes`, of which the first `used_bytes` and at most one more page will be touched.
+    fn take(&self, used_bytes: usize, reserved_bytes: usize) -> Option<NonNull<u8>>;
+
+    /// # Safety
+    ///
+    /// The memory must have come from `take`, with this size, and must not be used again.
+    unsafe fn give_back(&self, start: NonNull<u8>, reserved_bytes: usize);
+}
 
 struct Pool {
     limit_bytes: usize,
@@ -66,6 +83,7 @@ impl Pool {
 struct Memory {
     start: NonNull<u8>,
     layout: Layout,
+    is_from_source: bool,
 }
 
 // SAFETY: `Memory` owns its allocation, as a `Box<[u8]>` does.
@@ -77,15 +95,26 @@ impl Memory {
     /// Large buffers bypass the allocator, which would keep freed ones in each of its many arenas.
     fn new(size: usize) -> Self {
         let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
+        if let Some(start) = SOURCE.get().and_then(|source| source.take(size, reserved_bytes(size))) {
+            return Self { start, layout, is_from_source: true };
+        }
         // SAFETY: the size is at least a page.
         let start = if size < MIN_MAPPED_BYTES { unsafe { alloc_zeroed(layout) } } else { map(size) };
-        Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), layout }
+        Self {
+            start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)),
+            layout,
+            is_from_source: false,
+        }
     }
 }
 
 /// The kernel puts a mapping on a huge page only if it is a whole number of them. At most a page of the rest is used.
 fn mapped_bytes(size: usize) -> usize {
     size + if size < HUGE_PAGE_BYTES { PAGE_BYTES } else { HUGE_PAGE_BYTES }
+}
+
+fn reserved_bytes(size: usize) -> usize {
+    if size < MIN_MAPPED_BYTES { size } else { mapped_bytes(size) }
 }
 
 fn map(size: usize) -> *mut u8 {
@@ -105,7 +134,9 @@ impl Drop for Memory {
     fn drop(&mut self) {
         // SAFETY: `new` made it in the same way, with this layout.
         unsafe {
-            if self.layout.size() < MIN_MAPPED_BYTES {
+            if let Some(source) = SOURCE.get().filter(|_| self.is_from_source) {
+                source.give_back(self.start, reserved_bytes(self.layout.size()));
+            } else if self.layout.size() < MIN_MAPPED_BYTES {
                 dealloc(self.start.as_ptr(), self.layout);
             } else {
                 let _ = munmap(self.start.as_ptr().cast(), mapped_bytes(self.layout.size()));
@@ -169,6 +200,11 @@ impl Buffer {
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
     pub fn limit_pool(bytes: usize) {
         POOL.lock().limit_bytes = bytes;
+    }
+
+    /// From now on new memory comes from `source`, for as long as that has any. Only the first call counts.
+    pub fn allocate_from(source: &'static dyn BufferSource) {
+        let _ = SOURCE.set(source);
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
@@ -243,7 +279,7 @@ mod tests {
         for length in [0, PAGE_BYTES, MIN_MAPPED_BYTES - 1, MIN_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
             let mut buffer = Buffer::skewed(length);
             let size = buffer.memory.as_ref().unwrap().layout.size();
-            assert!(SKEW_BYTES + length <= if size < MIN_MAPPED_BYTES { size } else { mapped_bytes(size) });
+            assert!(SKEW_BYTES + length <= reserved_bytes(size));
             buffer.fill(7);
             assert_eq!((buffer.as_ptr().addr() % PAGE_BYTES, buffer.len()), (SKEW_BYTES, length));
         }

@@ -19,7 +19,7 @@ pub mod sabotage;
 mod stripe;
 mod time;
 
-pub use buffer::Buffer;
+pub use buffer::{Buffer, BufferSource};
 pub use chain::{Chain, JoinStage, Joiner, Member};
 pub use chunk::{ChunkState, Operation, Overwrite, Patch, Refusal, Version, Write, Writer};
 pub use cores::has_spare_cores;

@@ -11,10 +11,10 @@ use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::Request;
 use super::abi::capability::*;
 use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, StoreOut, opcode};
 use super::slots::Slot;
+use super::{Request, reply_memory};
 
 /// The longest read or write that arrives whole, and so is atomic in each chunk.
 pub const MAX_DATA_BYTES: usize = 16 << 20;
@@ -229,7 +229,10 @@ impl Device {
         }
         let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
         let header = OutHeader { length: length as u32, error, unique };
-        let slices = Vec::from_iter([header.as_bytes()].iter().chain(parts).map(|part| IoSlice::new(part)));
+        // If the header cannot be read, the request stays on the kernel's list.
+        let copies = Vec::from_iter(parts.iter().map(|part| reply_memory::copy_if_private(part)));
+        let parts = parts.iter().zip(&copies).map(|(&part, copy)| copy.as_deref().unwrap_or(part));
+        let slices = Vec::from_iter([header.as_bytes()].into_iter().chain(parts).map(IoSlice::new));
         rustix::io::writev(&self.descriptor, &slices).map(drop)
     }
 }

@@ -10,6 +10,7 @@ mod inspections;
 mod mapped_nodes;
 mod mount_point;
 mod read_ahead;
+pub mod reply_memory;
 mod request;
 pub mod slots;
 
