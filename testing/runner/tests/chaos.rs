@@ -71,6 +71,14 @@ fn every_promise_holds_under_random_faults() {
 }
 
 #[test]
+fn every_call_ends_after_aborts_and_on_slow_drives() {
+    let lab = lab(Options { mounts: Some(3), ..Options::default() });
+    for fault in ["abort", "slow-cluster"] {
+        chaos_in(&lab, &format!("--seconds=2 --overlap=1 --gibps=0 --faults={fault}"));
+    }
+}
+
+#[test]
 fn a_meta_leader_that_loses_its_users_gives_no_error_and_is_named_in_the_status() {
     chaos(
         3,

@@ -18,6 +18,7 @@ use crate::history::{SECOND, Time, Timeline, now};
 use crate::python::{FIRST_PYTHON_HOST, PythonHosts};
 use crate::round::Stage;
 
+const SLOW_CLUSTER_MIBPS: u32 = 2;
 const RECOVERY: Duration = Duration::from_secs(180);
 /// A mount needs a moment to learn what it has lost, and to reconnect.
 const RECONNECTING: Time = FAILOVER;
@@ -168,7 +169,10 @@ impl<'a> Injector<'a> {
             Action::Outage | Action::MachineKill => self.kill_together(&self.victims(fault)),
             Action::MachinePause => lab.fail_together(&self.victims(fault), true),
             Action::MachineCut => lab.cut_together(&self.victims(fault)),
-            Action::Crash | Action::CrashInFailover | Action::Upgrade => self.begin_replacements(fault),
+            Action::Crash | Action::Abort | Action::CrashInFailover | Action::Upgrade => {
+                self.begin_replacements(fault)
+            }
+            Action::SlowCluster => self.slow_every_drive(Some(SLOW_CLUSTER_MIBPS)),
             Action::Slow => {
                 let mibps = [0, 2, 10, 30].choose(&mut random).copied();
                 lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
@@ -202,12 +206,13 @@ impl<'a> Injector<'a> {
             }
             Action::Rewind => {}
             // The host was never hit, unless by another fault, which this must not end.
-            Action::Crash | Action::CrashInFailover | Action::Upgrade => {
+            Action::Crash | Action::Abort | Action::CrashInFailover | Action::Upgrade => {
                 fault.roommates.iter().for_each(|&leader| self.start(leader));
                 return Ok(());
             }
             // Damage that nobody has come across yet would add up with that of later episodes.
             Action::Flip => lab.wipe(node).and_then(|()| lab.start(node))?,
+            Action::SlowCluster => self.slow_every_drive(None)?,
             Action::Slow => (0..lab.plan().drives).try_for_each(|drive| lab.slow(node, drive, None))?,
             partial => unreachable!("{partial:?} has an episode of its own"),
         }
@@ -226,6 +231,12 @@ impl<'a> Injector<'a> {
             Action::Outage => plan.all_nodes().into_iter().filter(|node| node.kind != Kind::Mount).collect(),
             _ => [&[fault.node][..], &fault.roommates].concat(),
         }
+    }
+
+    fn slow_every_drive(&self, mibps: Option<u32>) -> Result<()> {
+        let plan = self.lab.plan();
+        let slow = |server| (0..plan.drives).try_for_each(|drive| self.lab.slow(server, drive, mibps));
+        plan.nodes(Kind::Storage).into_iter().try_for_each(slow)
     }
 
     fn kill_together(&self, nodes: &[Node]) -> Result<()> {

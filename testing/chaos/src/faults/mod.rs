@@ -50,6 +50,8 @@ pub enum Action {
     Flip,
     /// Slow or stall one of its drives
     Slow,
+    /// Slow every drive, so that one call takes several seconds
+    SlowCluster,
     /// Kill or freeze a leader, and then its successor as soon as that leads
     Chase,
     /// Kill everything but the hosts
@@ -64,6 +66,8 @@ pub enum Action {
     MachineCut,
     /// Kill a mount's serving process a few times: alone, twice in quick succession, or during an upgrade
     Crash,
+    /// Send SIGABRT to a mount's serving process a few times, as a panic does
+    Abort,
     /// Kill the leading meta server, and then a mount's serving process within two seconds
     CrashInFailover,
     /// Upgrade a mount in place a few times
@@ -122,12 +126,12 @@ impl Action {
 
     /// Whether it hits servers beside its own.
     fn spreads(self) -> bool {
-        matches!(self, Self::Chase | Self::Outage | Self::Rollback) || self.hits_machine()
+        matches!(self, Self::SlowCluster | Self::Chase | Self::Outage | Self::Rollback) || self.hits_machine()
     }
 
     /// Whether it replaces a mount's serving process, and leaves the host running.
     fn replaces_process(self) -> bool {
-        matches!(self, Self::Crash | Self::CrashInFailover | Self::Upgrade)
+        matches!(self, Self::Crash | Self::Abort | Self::CrashInFailover | Self::Upgrade)
     }
 
     fn hits_machine(self) -> bool {
@@ -162,7 +166,7 @@ impl Fault {
         match (self.action, self.node.kind) {
             (Action::Slow | Action::Flip, _) => None,
             (action, _) if action.spreads() && !action.hits_machine() => None,
-            (Action::Crash | Action::CrashInFailover, _) => Some(FAILOVER),
+            (Action::Crash | Action::Abort | Action::CrashInFailover, _) => Some(FAILOVER),
             (Action::Upgrade, _) => Some(UPGRADE),
             _ if self.splits_mount_from_storage() => Some(PARTIAL_FAILOVER),
             (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),

@@ -27,6 +27,7 @@ pub struct Series {
     binary: PathBuf,
     mount: Node,
     random: Random,
+    signal: Signal,
     pub crashes: Vec<ProcessCrash>,
     pub upgrades: usize,
     pub notes: Vec<(Time, String)>,
@@ -35,7 +36,8 @@ pub struct Series {
 impl Series {
     pub fn new(lab: Arc<Lab>, binary: PathBuf, fault: &Fault) -> Self {
         let (mount, random) = (fault.node, Random::seed_from_u64(fault.seed));
-        Self { lab, binary, mount, random, crashes: Vec::new(), upgrades: 0, notes: Vec::new() }
+        let signal = if fault.action == Action::Abort { Signal::ABORT } else { Signal::KILL };
+        Self { lab, binary, mount, random, signal, crashes: Vec::new(), upgrades: 0, notes: Vec::new() }
     }
 
     pub fn play(&mut self, fault: &Fault) -> Result<()> {
@@ -47,6 +49,7 @@ impl Series {
         loop {
             match (fault.action, self.random.random_range(0..4)) {
                 (Action::Upgrade, _) => self.upgrade()?,
+                (Action::Abort, _) => self.crash("abort")?,
                 (_, 0) => self.crash_twice()?,
                 (_, 1) => self.crash_during_upgrade()?,
                 _ => self.crash("crash")?,
@@ -108,10 +111,10 @@ impl Series {
         self.note(what);
         let from = now();
         // One that has just exited by itself needs no signal.
-        victims.iter().for_each(|victim| _ = kill_process(*victim, Signal::KILL));
+        victims.iter().for_each(|victim| _ = kill_process(*victim, self.signal));
         let exited = await_condition(|| Ok(!victims.iter().any(|victim| is_running(*victim))));
         self.crashes.push(ProcessCrash { host: self.mount.index, from, until: now() });
-        exited.context("a serving process does not exit after SIGKILL")
+        exited.context("a serving process does not exit after its signal")
     }
 
     /// The supervisor's children. Unlike `Lab::crash`, this finds one that has not yet taken over.
