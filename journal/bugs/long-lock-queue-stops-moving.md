@@ -8,7 +8,7 @@
 records of all the waiters.
 
 **Fix.** After its first refusal, a caller that holds no lock on the file takes turns with those that want the same lock, since all of them would get
-the same answer. Only 16 of them ask meta at a time.
+the same answer. Only 16 of them ask meta at a time. A request saves only its own holder's recovery records.
 
 **Cost.** A host with over 16 waiters for one lock gets a smaller share of it than before, beside other hosts.
 

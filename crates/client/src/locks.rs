@@ -34,7 +34,7 @@ impl Client {
                     let mut state = inode.state.lock();
                     if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
                         state.locks.granted(handle, &lock);
-                        return state.try_save_all();
+                        return state.try_save_holder((lock.family, lock.owner));
                     }
                 }
             }
@@ -60,7 +60,7 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
         awaited.iter().any(|holder| state.locks.unlocking.contains(holder))
     })?;
     state.locks.before_asking(handle, lock);
-    state.try_save_all()?;
+    state.try_save_holder((lock.family, lock.owner))?;
     Ok(state.locks.closes(lock))
 }
 

@@ -127,9 +127,13 @@ impl HeldLocks {
         self.flushed.values().any(|&flushed| now - flushed.min(asked) < MAX_RELEASE_DELAY)
     }
 
-    /// Everything that a successor must know of the locks.
-    pub fn facts(&self) -> impl Iterator<Item = (Holder, LockFact)> {
-        let of_handles = self.holders.iter().flat_map(|(&holder, holding)| {
+    /// Everything that a successor must know of the locks of the holders that are meant.
+    pub fn facts(
+        &self,
+        is_meant: impl Fn(Holder) -> bool + Copy,
+    ) -> impl Iterator<Item = (Holder, LockFact)> {
+        let holders = self.holders.iter().filter(move |&(&holder, _)| is_meant(holder));
+        let of_handles = holders.flat_map(|(&holder, holding)| {
             holding.handles.iter().flat_map(move |(&Handle(handle), ranges)| {
                 let held = ranges.iter().map(move |range| LockFact::Held {
                     handle,
@@ -139,7 +143,8 @@ impl HeldLocks {
                 held.chain([LockFact::Requested { handle }]).map(move |fact| (holder, fact))
             })
         });
-        of_handles.chain(self.unlocking.iter().map(|&holder| (holder, LockFact::Unlocking)))
+        let unlocking = self.unlocking.iter().filter(move |&&holder| is_meant(holder));
+        of_handles.chain(unlocking.map(|&holder| (holder, LockFact::Unlocking)))
     }
 
     /// Adds one of a predecessor's [`Self::facts`].

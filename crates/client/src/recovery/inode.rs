@@ -11,6 +11,7 @@ use catena_recovery::RecoveryTable;
 
 use super::records::{Saved, SavedError, SavedFile, SavedLock, warn_if_unsaved};
 use crate::handle::errors::{ErrorCounts, FileErrors};
+use crate::handle::locks::Holder;
 use crate::inode::State;
 use crate::{Error, LockFamily, Result};
 
@@ -34,6 +35,12 @@ impl InodeRecords {
     fn has_errors(&self, errors: &FileErrors) -> bool {
         let saved = self.file.as_ref().map(|file| (file.error_counts, file.unreported_error.is_some()));
         saved.unwrap_or_default() == (errors.counts(), errors.has_unreported())
+    }
+}
+
+impl SavedLock {
+    fn holder(&self) -> Holder {
+        (if self.is_flock { LockFamily::Flock } else { LockFamily::Posix }, self.owner)
     }
 }
 
@@ -63,12 +70,21 @@ impl State {
     /// As [`Self::try_save`], and saves the locks too. New facts are added before old ones are removed, and a lost lock's
     /// error is saved before the lock is removed. So a crash in between forgets no lock.
     pub fn try_save_all(&mut self) -> Result<()> {
+        self.save_locks(|_| true)
+    }
+
+    /// As [`Self::try_save_all`], if no other holder's locks have changed. Thousands may be waiting for a lock.
+    pub fn try_save_holder(&mut self, holder: Holder) -> Result<()> {
+        self.save_locks(|other| other == holder)
+    }
+
+    fn save_locks(&mut self, has_changed: impl Fn(Holder) -> bool + Copy) -> Result<()> {
         if !self.records.table.is_kept() {
             return Ok(());
         }
         self.try_save()?;
         let (inode, InodeRecords { table, locks, .. }) = (self.id, &mut self.records);
-        let current: HashSet<_> = (self.locks.facts())
+        let current: HashSet<_> = (self.locks.facts(has_changed))
             .map(|((family, owner), fact)| SavedLock {
                 inode,
                 is_flock: family == LockFamily::Flock,
@@ -81,7 +97,7 @@ impl State {
                 entry.insert(Saved::insert(table, lock)?);
             }
         }
-        locks.retain(|lock, _| current.contains(lock));
+        locks.retain(|lock, _| !has_changed(lock.holder()) || current.contains(lock));
         Ok(())
     }
 
@@ -129,8 +145,7 @@ impl State {
 
     /// Adopts a predecessor's record.
     pub(super) fn restore_lock(&mut self, saved: Saved<SavedLock>) {
-        let family = if saved.is_flock { LockFamily::Flock } else { LockFamily::Posix };
-        self.locks.restore((family, saved.owner), saved.fact);
+        self.locks.restore(saved.holder(), saved.fact);
         self.records.locks.insert(*saved, saved);
     }
 }
