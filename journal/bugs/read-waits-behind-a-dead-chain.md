@@ -7,8 +7,9 @@ returned.
 
 **Cause.** A slow read gives up its memory, and queues for the 32 MiB that stalled reads share. Two reads of the dead chain hold that for ever.
 
-**Fix.** A stalled read that finds those 32 MiB in use takes turns of half a second with the other such reads, in 16 MiB more. Reads that hold the 32 MiB are still never interrupted, so one that is merely slow finishes.
+**Fix.** A stalled read that finds those 32 MiB in use takes turns with the other such reads, in 16 MiB more. A turn lasts half a second while a newly stalled read waits, and otherwise half a second longer in each round, so a read that is merely slow finishes too.
 
-**Cost.** Up to 16 MiB more memory while reads are stalled, and the transfers of the turns that are cut short. A read waits half a second for each 16 MiB of stalled reads ahead of it. One that needs more than a turn still waits for the dead chain, if other stalled reads are queued.
+**Cost.** Up to 16 MiB more memory while reads are stalled, and the transfers of the turns that are cut short. A read waits one turn for each 16 MiB of stalled reads ahead of it.
 
-**Test.** `test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains` in `testing/regressions/test_mount_hangs.py`.
+**Test.** `test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains` in `testing/regressions/test_mount_hangs.py`, and
+`a_read_that_needs_longer_than_a_turn_ends_beside_reads_that_never_do` in `crates/mount/src/memory/mod.rs`.

@@ -112,6 +112,11 @@ impl Calls {
         (awaited.count(), oldest.map_or(Duration::ZERO, |began| began.elapsed()))
     }
 
+    #[cfg(test)]
+    pub fn is_interrupted(&self, unique: u64) -> bool {
+        self.table.lock().entries[&unique].interrupt.is_raised()
+    }
+
     /// Asks every call that is inside `Call::yielding` for this budget to give up.
     pub fn ask_to_yield(&self, budget: ReadBudget) {
         let table = self.table.lock();

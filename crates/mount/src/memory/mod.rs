@@ -8,7 +8,8 @@
 //!   that is over the budget waits in a temporary file.
 //! - When reads hold all of their budget and none finishes, they give it back and start over in a small
 //!   budget of their own, where they may take as long as they need. Reads of a dead chain can hold that for
-//!   good, so the others meanwhile take turns in a third budget, in case their own delay is over.
+//!   good, so the others meanwhile take turns in a third budget, in case their own delay is over. The turns
+//!   grow longer while the same reads take them, so that one which is merely slow still finishes.
 
 mod request_buffer;
 
@@ -138,19 +139,27 @@ impl Memory {
             check_interrupt(call)
         })?;
         let mut outcome = call.yielding(ReadBudget::Main, || fill(Some(credit)));
+        let mut patience = Duration::ZERO;
         loop {
             if let Some(outcome) = outcome {
                 return outcome;
             }
-            outcome = match self.take_for_stalled_read(allocated, call)? {
+            patience += STALLED_AFTER;
+            outcome = match self.take_for_stalled_read(allocated, patience, call)? {
                 (credit, Some(budget)) => call.yielding(budget, || fill(Some(credit))),
                 (credit, None) => Some(call.interrupt.guard(|| fill(Some(credit)))),
             };
         }
     }
 
-    /// Returns the credit, and its budget if the read can be asked to yield again.
-    fn take_for_stalled_read(&self, bytes: usize, call: &Call) -> Result<(Credit, Option<ReadBudget>)> {
+    /// Returns the credit, and its budget if the read can be asked to yield again. A turn lasts as long as the
+    /// `patience` of the least patient read that waits.
+    fn take_for_stalled_read(
+        &self,
+        bytes: usize,
+        patience: Duration,
+        call: &Call,
+    ) -> Result<(Credit, Option<ReadBudget>)> {
         if let Some(credit) = self.stalled_reads.try_take(bytes) {
             return Ok((credit, None));
         }
@@ -158,7 +167,7 @@ impl Memory {
             if is_first && let Some(credit) = self.stalled_reads.try_take(bytes) {
                 return Err(Ok((credit, None)));
             }
-            if is_first && self.retries.idle_time() > STALLED_AFTER {
+            if self.retries.idle_time() > patience {
                 call.ask_others_to_yield(ReadBudget::Retries);
             }
             check_interrupt(call).map_err(Err)
@@ -202,6 +211,7 @@ fn spill(bytes: &[u8]) -> std::io::Result<File> {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+    use std::time::Instant;
 
     use super::*;
     use crate::calls::Calls;
@@ -211,6 +221,12 @@ mod tests {
 
     fn begin(calls: &Calls, unique: usize) -> Call<'_> {
         calls.begin(InHeader { unique: unique as u64, ..InHeader::default() }).unwrap()
+    }
+
+    fn wait_until(condition: impl Fn() -> bool) {
+        while !condition() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
 
     #[test]
@@ -241,6 +257,38 @@ mod tests {
     }
 
     #[test]
+    fn a_read_that_needs_longer_than_a_turn_ends_beside_reads_that_never_do() {
+        let (memory, calls) = (Memory::new(2 * MAX_DATA_BYTES, 0), Calls::default());
+        let _held_for_good = memory.stalled_reads.try_take(STALLED_READ_BUDGET_BYTES).unwrap();
+        let (deadline, is_over) = (Instant::now() + Duration::from_secs(60), AtomicBool::new(false));
+        let read = |unique, needed: Duration| {
+            let mut call = begin(&calls, unique);
+            let fill = || {
+                let began = Instant::now();
+                while began.elapsed() < needed && Instant::now() < deadline && !is_over.load(SeqCst) {
+                    if calls.is_interrupted(unique as u64) {
+                        return Err(Errno::INTR);
+                    }
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                Ok(Vec::new())
+            };
+            memory.read(MAX_DATA_BYTES, &mut call, fill).unwrap();
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| read(0, Duration::MAX));
+            wait_until(|| memory.reads.used_bytes() > 0);
+            scope.spawn(|| {
+                read(1, 3 * STALLED_AFTER);
+                is_over.store(true, SeqCst);
+            });
+            wait_until(|| memory.retries.used_bytes() > 0 || is_over.load(SeqCst));
+            scope.spawn(|| read(2, Duration::MAX));
+        });
+        assert!(Instant::now() < deadline);
+    }
+
+    #[test]
     fn stalled_reads_make_way_and_finish_later() {
         let (memory, calls) = (Memory::new(2 * BUDGET_BYTES, 0), Calls::default());
         let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
@@ -265,9 +313,7 @@ mod tests {
             for unique in 0..fill_the_budget {
                 scope.spawn(move || stalled_read(unique));
             }
-            while started.load(SeqCst) < fill_the_budget {
-                std::thread::sleep(Duration::from_millis(5));
-            }
+            wait_until(|| started.load(SeqCst) >= fill_the_budget);
             assert!(memory.read(MAX_DATA_BYTES, &mut begin(&calls, 99), || Ok(Vec::new())).is_ok());
             stalled.store(false, SeqCst);
         });
