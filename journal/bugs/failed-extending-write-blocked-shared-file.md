@@ -9,3 +9,4 @@
 **Fix.** A failed write begins to give up the shared lease at once, and [reports the failure](full-cluster-hung-shared-checkpoint.md) without waiting for other calls.
 
 **Test.** `an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call` in `crates/catena/tests/files/progress.rs`.
+`testing/regressions/test_shared_files_under_faults.py` plays the same fault at random, on mounts.

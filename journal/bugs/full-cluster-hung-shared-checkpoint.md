@@ -9,3 +9,4 @@
 **Fix.** A client that has a failed write and calls in progress reports the failure first, with a release that taints the file and gives nothing up. Meta then refuses the waiting calls. The report is repeated twice a second while calls remain, because a failover can lose it. No message has changed.
 
 **Test.** `hosts_that_wait_for_each_others_slices_get_an_error_from_a_full_cluster` in `crates/catena/tests/files/progress.rs`.
+`testing/regressions/test_shared_files_under_faults.py` plays the same fault at random, on mounts.

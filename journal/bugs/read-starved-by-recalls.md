@@ -12,3 +12,4 @@ A read that meets the end of a shared file must ask meta for the size after its 
 **Cost.** A call that ends a lease (a first write, a truncate or a change of times) can wait for one slow read on each host that reads the file. A client with limited credentials still has only 5 s to answer a recall before meta stops renewing its session, so a read of over about 14 s can still starve there.
 
 **Test.** `a_slow_read_returns_while_its_lease_keeps_ending` in `crates/catena/tests/files/progress.rs`.
+`testing/regressions/test_shared_files_under_faults.py` plays the same fault at random, on mounts.
