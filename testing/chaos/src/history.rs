@@ -270,7 +270,7 @@ pub struct Hit {
 
 impl Hit {
     /// Whether the host may have lost its session, and with it its locks and unsynced writes.
-    fn may_cost_session(&self) -> bool {
+    pub fn may_cost_session(&self) -> bool {
         !self.is_silence || self.until.saturating_sub(self.from) > MAX_HARMLESS_SILENCE
     }
 }

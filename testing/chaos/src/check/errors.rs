@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use super::Violation;
 use super::crashes::{Crashes, persists};
-use crate::history::{Access, Call, Flush, History, Reply, Request, Timeline};
+use crate::history::{Access, Call, Flush, History, Mapped, Reply, Request, Timeline};
 use crate::workloads::snapshots;
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
@@ -29,7 +29,7 @@ fn is_excused(history: &History, call: &Call) -> bool {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
         Reply::Failed(errno) => {
             errno == libc::EIO
-                && (reports_dropped_writes(history, call) || reports_any_hosts_loss(history, call))
+                && (reports_dropped_writes(history, call) || reports_loss_of(history, call, |_| true))
         }
         Reply::ShortWrite(_) => was_hit(),
         _ => true,
@@ -60,9 +60,9 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
             .any(|write| write.start < opened && may_be_dropped(history, write) && is_unreported(write))
 }
 
-/// Whether the call is a sync, a rename or a link of a file that some host had changed or created, and not synced or
-/// closed, when that host was hit or crashed. That is allowed until an `fsync` on any host has reported it.
-fn reports_any_hosts_loss(history: &History, call: &Call) -> bool {
+/// Whether the call is a sync, a rename or a link of a file that a host which is meant had changed or created, and not
+/// synced or closed, when that host was lost or crashed. That is allowed until an `fsync` on any host has reported it.
+fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
         |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
@@ -79,13 +79,18 @@ fn reports_any_hosts_loss(history: &History, call: &Call) -> bool {
         };
         let clears =
             |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
-        from <= call.end
+        is_meant(host)
+            && from <= call.end
             && own().any(is_unsynced)
             && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < call.start)
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
-    matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. })
-        && (hits.iter().any(|hit| is_unreported(hit.host, hit.from, hit.until))
+    // A store to a mapping ends with `msync`.
+    let is_store = call.writes()
+        && is_sync(history, call)
+        && history.mode(call).is_some_and(|mode| mode.mapped != Mapped::No);
+    (is_store || matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. }))
+        && (hits.iter().any(|hit| hit.may_cost_session() && is_unreported(hit.host, hit.from, hit.until))
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
 }
 
@@ -103,6 +108,14 @@ pub(super) fn is_sync(history: &History, call: &Call) -> bool {
     matches!(call.request, Request::Sync { .. }) || (call.writes() && is_synchronous)
 }
 
+/// Such an error is reported once, and says nothing about the descriptor's own writes.
+fn reports_only_others_loss(history: &History, call: &Call) -> bool {
+    let (timeline, opened) = (&history.timeline, history.opened(call));
+    timeline.losses_during(call.host, opened, call.end).next().is_none()
+        && !timeline.crashes_of(call.host).any(|crash| crash.from <= call.end && opened <= crash.until)
+        && reports_loss_of(history, call, |host| host != call.host)
+}
+
 fn forgotten_failures(history: &History) -> Vec<Violation> {
     let mut violations = Vec::new();
     // For each descriptor, its last unsynced write, and the sync that then failed.
@@ -114,6 +127,7 @@ fn forgotten_failures(history: &History) -> Vec<Violation> {
             (Some(&mut (write, Some(failure))), true) => {
                 violations.push(Violation::new("a failed write-back was forgotten", [write, failure, call]));
             }
+            (Some((_, None)), false) if reports_only_others_loss(history, call) => {}
             (Some((_, failure)), false) if syncs => *failure = Some(call),
             (_, true) if syncs => _ = debts.remove(&handle),
             (_, true) => _ = debts.insert(handle, (call, None)),
@@ -190,6 +204,18 @@ mod tests {
         for wrong in [fail_sync(&reported, "unsynced"), fail_sync(&sketch, "synced")] {
             assert_eq!(verdict(&wrong), ["an error reached an application"]);
         }
+    }
+
+    #[test]
+    fn close_need_not_repeat_another_hosts_loss() {
+        let mut sketch = Sketch::default();
+        let [file, other] = [0, 1].map(|host| sketch.open(host, "file"));
+        sketch.through(file, write(0, 8, 1), Reply::Done);
+        sketch.through(other, write(8, 8, 2), Reply::Done);
+        sketch.hit(1);
+        sketch.through(file, Request::Sync { data_only: false }, EIO);
+        sketch.through(file, Request::Close, Reply::Done);
+        assert!(verdict(&sketch).is_empty());
     }
 
     #[test]
