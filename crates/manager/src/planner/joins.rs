@@ -118,7 +118,12 @@ impl Planner {
 
     fn must_drop(&self, chain: &ChainRecord, joiner: Membership) -> bool {
         let target = &self.fleet.targets[&joiner.target];
+        // A copy may move within its failure domain, but not stand in for a lost member from another.
+        let would_share_domain = chain.members.len() < usize::from(self.settings.copies)
+            && self.shares_domain(joiner.target, &chain.members)
+            && !chain.is_unreconciled(joiner.target);
         chain.members.is_empty()
+            || would_share_domain
             || joiner.drive_incarnation != target.record.drive_incarnation
             || !self.fleet.is_presumed_up(target)
             || !self.is_acceptable_joiner(chain, target)

@@ -167,7 +167,12 @@ impl Planner {
         while let Some(stopping) = self.stopping_among(chain, &staying) {
             staying.retain(|&membership| membership != stopping);
         }
-        if staying.len() > usize::from(self.settings.copies) && !chain.is_suspect {
+        // A move within a failure domain ends even if others leave too, or both remaining copies could be there.
+        let has_moved = chain.members.len() > usize::from(self.settings.copies)
+            && staying
+                .iter()
+                .any(|it| Some(it.target) == chain.outgoing && self.shares_domain(it.target, &staying));
+        if (has_moved || staying.len() > usize::from(self.settings.copies)) && !chain.is_suspect {
             let surplus = self.surplus(chain, &staying);
             staying.retain(|membership| membership.target != surplus);
         }

@@ -207,7 +207,7 @@ impl Cluster {
             return self.world.coverage.hit(Path::ServerForgotten);
         }
         let stuck = status.unproven.iter().filter(|chain| {
-            status.faulty_parts.is_empty()
+            status.faulty_parts.iter().all(|part| gone.as_ref().is_some_and(|it| part.name.contains(it)))
                 && chain.waiting_for.iter().all(|drive| Some(&drive.server) == gone.as_ref())
         });
         let stuck = Vec::from_iter(stuck.map(|chain| chain.chain));

@@ -314,3 +314,31 @@ fn a_full_drive_leaves_only_the_chain_whose_write_it_refused_and_only_if_another
     });
     assert!(!cluster.chain(CHAIN).has_member(head));
 }
+
+#[test]
+fn a_move_within_a_server_never_leaves_a_chain_writing_to_that_server_alone() {
+    for members_at_the_failure in [3, 4] {
+        let mut cluster = Cluster::of(3);
+        cluster.chain_bytes = 1 << 30;
+        cluster.order(Admin::Drain, 0, Some(0));
+        cluster.until(seconds(60), |cluster| {
+            let chains = cluster.chains();
+            chains
+                .iter()
+                .any(|chain| chain.write_path().count() == 4 && chain.members.len() == members_at_the_failure)
+        });
+        cluster.fail_over(false);
+        cluster.set([1, 2], State::Killed);
+        for _ in 0..150 {
+            cluster.run(ms(100));
+            assert!(
+                cluster
+                    .chains()
+                    .iter()
+                    .all(|chain| !cluster.takes_writes(chain.id) || cluster.members(chain.id) != [0, 0])
+            );
+        }
+        [1, 2].into_iter().for_each(|index| cluster.restart(index));
+        cluster.until_replicated(seconds(60));
+    }
+}
