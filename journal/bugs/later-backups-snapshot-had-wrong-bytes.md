@@ -9,7 +9,7 @@ damaged.
 
 **Fix.** A restore freezes every chunk of the files that it restores. Until `catena restore finish`, no chunk of an earlier era is deleted.
 
-**Cost.** The first write to each restored chunk copies it, as after a snapshot, and needs room in the quota. Deleting a restored file frees no space
+**Cost.** The first write to each restored chunk copies it, as after a snapshot. Deleting a restored file frees no space
 on the drives before the restore is finished.
 
 **Test.** `test_a_later_backups_snapshot_is_intact_after_an_earlier_backup_has_been_in_use` in `testing/regressions/test_restores.py`.
