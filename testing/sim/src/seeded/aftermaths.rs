@@ -14,7 +14,7 @@ use super::coverage::Path;
 use super::server::{Bay, name_of};
 use super::world::Node;
 
-/// The seeds below this one have no [`Aftermath`].
+/// The seeds below this one have no `Aftermath`.
 pub const FIRST_AFTERMATH_SEED: u64 = 2_000_000_000;
 
 /// By this long after the storm every server has returned, and the manager knows which drives hang.

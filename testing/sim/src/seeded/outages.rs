@@ -16,7 +16,7 @@ use super::faults::{Cure, OPERATOR_DELAY};
 use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
 
-/// The seeds below this one have no [`Outage`].
+/// The seeds below this one have no `Outage`.
 pub const FIRST_OUTAGE_SEED: u64 = 1_000_000_000;
 
 /// Long enough for the servers that return first to be left alone with their chains.
