@@ -3,7 +3,7 @@
 **Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A host held an `flock`, was partitioned, and called `ftruncate`. Ten seconds later another host took the lock, wrote and synced.
-When the partition ended, the truncate succeeded and emptied the file. Appends and `fallocate` landed in the same way.
+When the partition ended, the truncate succeeded and emptied the file. Appends, `fallocate`, and a removal or a rename of the locked file or over it landed in the same way.
 
 **Cause.** The client checked the descriptor once, before the call began to wait. It sent the call again after the rejoin that reported the lost lock.
 
@@ -13,5 +13,5 @@ the call has taken effect. Simply giving up would be wrong for a large append th
 
 **Cost.** A new field in `Call` and two new errors, in protocol 8. A meta server of protocol 7 skips the field, so during an upgrade it still carries out a call that had been sent before the loss.
 
-**Test.** `no_change_of_a_partitioned_lock_holder_lands_under_the_next_holder` in `crates/catena/tests/files/late_changes.rs`,
+**Test.** `no_change_of_a_partitioned_lock_holder_lands_under_the_next_holder` and `a_partitioned_lock_holder_neither_removes_nor_replaces_the_next_holders_file` in `crates/catena/tests/files/late_changes.rs`,
 and `a_withdrawn_call_never_takes_effect_unless_it_has_already` in `crates/meta/src/volume/tests/late_changes.rs`.

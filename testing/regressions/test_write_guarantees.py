@@ -1,5 +1,6 @@
 """What a call's answer promises about a write: that it is saved, whole, visible, or has not happened."""
 
+import fcntl
 import os
 import re
 import select
@@ -315,3 +316,20 @@ def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
     outcome = attempt(os.fsync, descriptor, seconds=60)
     expect(outcome is None, f"fsync gives {outcome!r}")
     assert read_file(tree / "file") == b"data"
+
+
+@known_issue("call-by-path-ignores-a-lost-lock")
+def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    old, new = os.open(here, os.O_RDONLY), os.open(there, os.O_RDWR)
+    fcntl.flock(old, fcntl.LOCK_EX)
+    lab.do("cut", "mount-0")
+    fcntl.flock(new, fcntl.LOCK_EX)
+    os.pwrite(new, b"new", 0)
+    os.fsync(new)
+    late = in_thread(os.open, here, os.O_WRONLY | os.O_TRUNC).settle()
+    lab.do("heal", "mount-0")
+    assert late.has_ended(60)
+    expect(read_file(there) == b"new", f"the file has {read_file(there)}")

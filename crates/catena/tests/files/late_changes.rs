@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use catena_client::{
-    AttributeChanges, Client, Interrupt, KernelOffset, Lock, LockFamily, LockKind, Result, WriteKind,
-    WriteOptions,
+    AttributeChanges, Client, Interrupt, KernelOffset, Lock, LockFamily, LockKind, ROOT, RenameMode, Result,
+    WriteKind, WriteOptions,
 };
 use catena_lab::{Cut, Kind, Node};
 
@@ -104,6 +104,40 @@ fn no_change_of_a_partitioned_lock_holder_lands_under_the_next_holder() {
     for [_, _, reader] in &files {
         assert_same(&reader.contents(), &[&b"next"[..], &vec![0; SIZE - 4]].concat());
     }
+}
+
+#[test]
+fn a_partitioned_lock_holder_neither_removes_nor_replaces_the_next_holders_file() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    let ((holder, node), [next]) = (lone_host(&cluster), cluster.clients());
+    let names = ["removed", "replaced", "moved"];
+    let changes: [fn(&Client) -> Result<()>; 3] = [
+        |client| client.unlink(ROOT, b"removed"),
+        |client| client.rename(ROOT, b"draft", ROOT, b"replaced", RenameMode::Replace),
+        |client| client.rename(ROOT, b"moved", ROOT, b"elsewhere", RenameMode::Replace),
+    ];
+    store(&holder, "draft", b"late");
+    let files = names.map(|name| {
+        store(&next, name, b"old!");
+        [&holder, &next].map(|client| File::open(client, name))
+    });
+    files.iter().for_each(|[old, _]| holder.lock(old.handle, WHOLE_FILE, false).unwrap());
+    cluster.cut_together(&[node]).unwrap();
+    std::thread::scope(|scope| {
+        let holder = &holder;
+        let late = changes.map(|change| scope.spawn(move || errno(change(holder))));
+        for [_, new] in &files {
+            next.lock(new.handle, WHOLE_FILE, true).unwrap();
+            new.write(0, b"next");
+            new.sync();
+        }
+        cluster.end_faults().unwrap();
+        assert_eq!(late.map(|call| call.join().unwrap()), [Some(libc::EIO); 3]);
+    });
+    names.iter().for_each(|name| assert_eq!(File::open(&next, name).contents(), b"next"));
 }
 
 #[test]

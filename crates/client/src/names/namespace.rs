@@ -143,6 +143,7 @@ impl Client {
     /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
     pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
+        let check = self.core.check_of_locks(&[(parent, name)]);
         let (target_release, parent_release) =
             (self.core.release_before_unlink(parent, name), self.core.release_directory_early(parent));
         // The kernel checks the directory's permissions again before the next removal.
@@ -153,9 +154,11 @@ impl Client {
             renew_parent: parent_release.is_some(),
             requester: by,
         };
-        if let (Reply::InodeInfo(info), ticket) =
-            session.call_releasing(target_release.into_iter().chain(parent_release).collect(), operation)?
-        {
+        if let (Reply::InodeInfo(info), ticket) = session.call_checking(
+            target_release.into_iter().chain(parent_release).collect(),
+            operation,
+            check,
+        )? {
             let parent = self.core.inodes.get_or_insert(parent, &session);
             self.core.apply_info(&parent, &mut parent.state.lock(), &info, ticket.sent);
         }
@@ -185,6 +188,7 @@ impl Client {
     ) -> Result<()> {
         check_same_volume(parent, new_parent)?;
         let core = &self.core;
+        let check = core.check_of_locks(&[(parent, name), (new_parent, new_name)]);
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
         releases.extend(match mode {
             RenameMode::Replace => core.release_before_unlink(new_parent, new_name),
@@ -196,7 +200,7 @@ impl Client {
         );
         let (name, new_name) = (name.to_vec(), new_name.to_vec());
         let operation = Operation::Rename { parent, name, new_parent, new_name, mode, requester: by };
-        core.session(VolumeId::of(parent))?.call_releasing(releases, operation).map(drop)
+        core.session(VolumeId::of(parent))?.call_checking(releases, operation, check).map(drop)
     }
 
     /// Makes the root of another volume appear under a new name, for good.
@@ -355,6 +359,18 @@ impl Core {
         }
         drop(state);
         self.release_early(&inode, true, false)
+    }
+
+    /// Returns a check that fails once another host has been given a file that is locked now, and has one of these names.
+    fn check_of_locks(&self, names: &[(InodeId, &[u8])]) -> impl Fn() -> Result<()> + use<> {
+        let named = names.iter().filter_map(|&(parent, name)| self.inodes.guess(parent, name));
+        let locked = Vec::from_iter(named.filter_map(|inode| {
+            let state = inode.state.lock();
+            state.locks.holds_any().then(|| (inode.clone(), state.errors.counts()))
+        }));
+        move || {
+            locked.iter().try_for_each(|(inode, errors)| inode.state.lock().errors.check_reads_since(errors))
+        }
     }
 
     /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and
