@@ -11,8 +11,8 @@ drop the other's pages.
 **Fix.** Only one of a file's nodes has any one page. Before a page is read through one node, the same range is written back and dropped in
 the others. So is the range of a `read`.
 
-**Cost.** Two such mappings that use the same pages take turns, at a millisecond or more each. One instruction that needs the same page
-through both, as a `memcpy` from one to the other can, repeats until its process is signalled.
+**Cost.** Two such mappings that use the same pages take turns, at a millisecond or more each. One instruction that copies within one page of the file, from one
+such mapping to the other, can repeat until its process is signalled.
 
 **Test.** `test_a_store_is_seen_at_once_on_its_host` and `test_a_synced_store_reaches_the_hosts_other_mapping` in
 `testing/regressions/test_stale_kernel_state.py`.

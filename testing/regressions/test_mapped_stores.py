@@ -1,5 +1,6 @@
 """A store to a mapping is in the file once it has been synced, or else the sync fails."""
 
+import ctypes
 import fcntl
 import os
 import signal
@@ -16,6 +17,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -260,7 +262,7 @@ def test_a_store_to_bytes_that_another_host_has_added_is_saved(lab):
     expect(found == b"stored", f"the file has {found}")
 
 
-def read_slowly_into_a_mapping(lab, meanwhile):
+def read_slowly_into_a_mapping(lab, meanwhile, may_be_refused=False):
     data = os.urandom(MIB)
     write_file(lab.path(1, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -273,11 +275,54 @@ def read_slowly_into_a_mapping(lab, meanwhile):
     other_call = in_thread(meanwhile).settle(1)
     lab.each("resume", *lab.servers())
     other_call.result()
-    is_confirmed = read.result() == MIB and attempt(array.sync) is None
-    expect(not is_confirmed or read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
+    count = read.result()
+    if count == -1 and may_be_refused:
+        count = libc.pread(source, array.address, MIB, 0)
+        expect(count == MIB, "a refused read cannot be repeated")
+    expect(count == MIB, f"the read gives {count}")
+    array.sync()
+    expect(read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
 
 
 def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
     lab.up()
     here, there = lab.paths("array")
     read_slowly_into_a_mapping(lab, lambda: [os.close(os.open(here, os.O_RDONLY)), here.stat(), there.stat()])
+
+
+@pytest.mark.parametrize(
+    "caller", ["visible", pytest.param("hidden", marks=known_issue("read-into-a-mapping-loses-the-bytes"))]
+)
+def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
+    read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), may_be_refused=True)
+
+
+def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab):
+    lab.up()
+    read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), may_be_refused=True)
+
+
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
+    lab.up()
+    data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
+    write_file(lab.path(0, "source"), data)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, len(data))
+
+    def watch():
+        descriptor = os.open(lab.path(1, "array"), os.O_RDONLY)
+        while not done.exists():
+            os.pread(descriptor, 1, 0)
+
+    def fill():
+        array = Mapping(target, len(data))
+        for offset in range(0, len(data), step):
+            os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
+        array.sync()
+
+    watcher, outcome = in_process(watch), in_process(fill).outcome(90)
+    done.touch()
+    watcher.result()
+    expect(outcome is None, f"filling the mapping ends with {outcome!r}")
+    expect(read_file(lab.path(1, "array")) == data, "some of the bytes that were read are gone")

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import time
@@ -214,6 +215,31 @@ def test_a_store_is_seen_at_once_on_its_host(lab, change):
         one.store(0, value)
         seen = [other.load(0, 1), os.pread(after, 1, 0)]
         expect(seen == [value, value], f"after a store of {value}, the other mapping and pread give {seen}")
+
+
+def test_bytes_can_be_copied_between_two_mappings_of_a_renamed_file(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    data = os.urandom(4 * PAGE)
+    write_file(here, data + bytes(60 * PAGE))
+    before = os.open(here, os.O_RDWR)
+    there.rename(there.with_name("renamed"))
+    after = os.open(here.with_name("renamed"), os.O_RDWR)
+
+    def copy():
+        source, target = Mapping(before, 64 * PAGE), Mapping(after, 64 * PAGE)
+        # `memcpy` uses `rep movsb` on many x86 processors, and that needs both pages at once.
+        code = mmap.mmap(-1, PAGE, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+        code.write(bytes.fromhex("4889d1 f3a4 c3"))
+        signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)
+        move = signature(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+        move = move if os.uname().machine == "x86_64" else ctypes.memmove
+        move(target.address + 6 * PAGE + 1024, source.address, len(data))
+        target.sync()
+
+    outcome = in_process(copy).outcome()
+    expect(outcome is None, f"the copy ends with {outcome!r}")
+    expect(os.pread(before, len(data), 6 * PAGE + 1024) == data, "the copy is not in the file")
 
 
 def test_a_synced_store_reaches_the_hosts_other_mapping(lab):

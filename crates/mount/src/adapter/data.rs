@@ -8,11 +8,13 @@ use catena_client::{
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
+use super::{AMBIGUOUS, Adapter, Answer, ToErrno, is_write_back};
 use crate::calls::Call;
-use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
+use crate::fuse::caller_memory::CallerMemory;
+use crate::fuse::{Arguments, caller};
 use crate::kernel::baselines;
+use crate::kernel::read_buffers::BufferDropped;
 use crate::kernel::refusals::WriteId;
 use crate::kernel::write_kind::Received;
 use crate::memory::{Memory, ReadData};
@@ -81,16 +83,33 @@ impl Adapter {
             && !self.client.is_immutable(self.nodes.inode(node))
         {
             self.mapped.add(node, size);
+            if self.client.is_open_for_writing(self.nodes.inode(node)) {
+                self.files.note_writable_pages(node);
+            }
         }
     }
 
-    pub(super) fn read(
+    pub(super) fn answer_read(
         &self,
         node: u64,
+        header: InHeader,
         request: TransferIn,
         call: &mut Call,
         memory: &Memory,
-    ) -> Result<ReadData> {
+    ) -> Result<Answer> {
+        let (buffers, thread) = (&self.files.read_buffers, header.pid);
+        let arrived_at = buffers.clock();
+        let filled = self.read(node, request, call, memory)?;
+        if request.transfer_flags & abi::READ_LOCKOWNER == 0 || caller::is_in_other_namespace(thread) {
+            return Ok(Answer::Read { filled, _permit: None });
+        }
+        let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
+        let find = move || CallerMemory::new(thread).mapped_buffer(header.node, bytes);
+        let permit = buffers.admit(thread, arrived_at, || self.inspections.run(header.uid, find));
+        Ok(Answer::Read { filled, _permit: permit.map_err(|BufferDropped| Errno::INTR)? })
+    }
+
+    fn read(&self, node: u64, request: TransferIn, call: &mut Call, memory: &Memory) -> Result<ReadData> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
         let mut read = |read_kind| {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
@@ -135,6 +154,7 @@ impl Adapter {
     /// Writes the bytes that mappings have changed in `pages`, and no others.
     fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
         let inode = self.nodes.inode(node);
+        self.files.read_buffers.note_write_back();
         let known = self.baselines.of(inode, node, offset, pages.len());
         let stored = pages.to_vec();
         let merge =

@@ -39,6 +39,7 @@ use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
 use crate::kernel::nodes::Nodes;
+use crate::kernel::read_buffers::ReplyPermit;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
 use crate::kernel::windows::ReadAheadWindows;
@@ -70,14 +71,14 @@ pub struct Adapter {
 /// The body of a successful reply.
 pub enum Answer {
     Small(Vec<u8>),
-    Read(ReadData),
+    Read { filled: ReadData, _permit: Option<ReplyPermit> },
 }
 
 impl Answer {
     pub fn parts(&self) -> Vec<&[u8]> {
         match self {
             Self::Small(bytes) => vec![bytes],
-            Self::Read(filled) => filled.parts.iter().map(|part| &part[..]).collect(),
+            Self::Read { filled, .. } => filled.parts.iter().map(|part| &part[..]).collect(),
         }
     }
 }
@@ -94,10 +95,10 @@ impl Adapter {
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
         let files = Arc::new(Files::restore(device.clone(), &records)?);
-        let (notified, evicting) = (files.clone(), device.clone());
+        let (notified, evicting) = (files.clone(), files.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         let baselines =
-            Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_pages(node))?;
+            Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
             device,
@@ -143,7 +144,7 @@ impl Adapter {
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
-            opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
+            opcode::READ => self.answer_read(node, header, arguments.take()?, call, memory)?,
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
                 let transfer = arguments.take()?;

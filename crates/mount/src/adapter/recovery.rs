@@ -61,10 +61,10 @@ impl Adapter {
         self.baselines.free_all_unless(|inode| self.client.is_open_for_writing(inode));
         for node in self.files.with_pages() {
             let inode = self.nodes.inode(node);
-            self.client.drop_stale_pages(inode);
             if self.client.is_open(inode) {
                 self.note_mapped(node);
             }
+            self.client.drop_stale_pages(inode);
         }
         if !self.nodes.is_empty() || !self.leftovers.handles.lock().is_empty() {
             let leftovers = self.leftovers.clone();

@@ -99,6 +99,13 @@ pub fn await_progress(thread: u32) {
 pub enum SystemCall {
     /// Of the `write` family.
     Write(CallerWrite),
+    /// Of the `read` family.
+    Read {
+        descriptor: u32,
+        /// `None` is the descriptor's position.
+        offset: Option<u64>,
+        buffer: Source,
+    },
     IoSubmit {
         list_address: u64,
         count: u64,
@@ -157,7 +164,18 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         let (descriptor, offset) = (Some(descriptor as u32), (offset != u64::MAX).then_some(offset));
         SystemCall::Write(CallerWrite { descriptor, offset, flags: flags as i32, source })
     };
+    let read = |descriptor: u64, buffer, offset: u64| {
+        let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
+        SystemCall::Read { descriptor: descriptor as u32, offset: has_offset.then_some(offset), buffer }
+    };
     Some(match (number, &*Vec::from_iter(arguments)) {
+        (libc::SYS_read | libc::SYS_pread64, &[descriptor, address, length, offset, ..]) => {
+            read(descriptor, Source::Buffer { address, length }, offset)
+        }
+        (
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2,
+            &[descriptor, address, count, offset, ..],
+        ) => read(descriptor, Source::Vector { address, count }, offset),
         (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, offset, ..]) => {
             let offset = if number == libc::SYS_write { u64::MAX } else { offset };
             write(descriptor, Source::Buffer { address, length }, offset, 0)

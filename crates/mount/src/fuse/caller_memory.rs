@@ -1,14 +1,17 @@
-//! Reads the arguments of a caller's write system calls from its memory. The caller controls every value, so none
+//! Reads the arguments of a caller's system calls from its memory. The caller controls every value, so none
 //! is trusted.
 
 use std::cell::OnceCell;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::caller;
+use super::caller::{self, SystemCall};
 
 const MAX_BLOCKS: u64 = 4096;
 /// The largest ring has 32,768 entries of 128 bytes.
@@ -97,6 +100,13 @@ impl RingEntry {
     }
 }
 
+/// The part of a read's buffer that lies in shared mappings of this mount's files.
+pub struct MappedBuffer {
+    pub inodes: Vec<u64>,
+    /// The caller's page tables have all its pages, as they had when the pages were pinned.
+    pub is_present: bool,
+}
+
 /// The address space of the thread behind a request, read through `/proc`.
 pub struct CallerMemory {
     thread: u32,
@@ -144,12 +154,15 @@ impl CallerMemory {
     }
 
     pub fn length(&self, write: &CallerWrite) -> Option<u64> {
-        self.parts(write).ok()?.into_iter().try_fold(0, |sum: u64, [_, length]| sum.checked_add(length))
+        self.parts(write.source)
+            .ok()?
+            .into_iter()
+            .try_fold(0, |sum: u64, [_, length]| sum.checked_add(length))
     }
 
     /// Whether the data of `write`, after its first `skipped` bytes, begins with `bytes`.
     pub fn holds(&self, write: &CallerWrite, mut skipped: u64, mut bytes: &[u8]) -> bool {
-        for [address, length] in self.parts(write).unwrap_or_default() {
+        for [address, length] in self.parts(write.source).unwrap_or_default() {
             let start = skipped.min(length);
             let (ours, rest) = bytes.split_at(bytes.len().min((length - start) as usize));
             if !self.array::<u8>(address.wrapping_add(start), ours.len() as u64).is_ok_and(|it| it == ours) {
@@ -160,9 +173,50 @@ impl CallerMemory {
         bytes.is_empty()
     }
 
+    /// For a request to read `bytes` of `inode`. `None` if no part of its buffer is mapped, or the thread is not seen to
+    /// wait for it.
+    pub fn mapped_buffer(&self, inode: u64, bytes: Range<u64>) -> Option<MappedBuffer> {
+        let thread = self.thread;
+        let SystemCall::Read { descriptor, offset, buffer } = caller::system_call(thread)? else {
+            return None;
+        };
+        let position = caller::position_in(thread, descriptor, inode)?;
+        let (mut skipped, mut wanted) =
+            (bytes.start.checked_sub(offset.unwrap_or(position))?, bytes.end - bytes.start);
+        let path = format!("/proc/{thread}/fd/{descriptor}");
+        let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        let device = format!("{:02x}:{:02x}", file.stx_dev_major, file.stx_dev_minor);
+        let maps = std::fs::read(format!("/proc/{thread}/maps")).ok()?;
+        let mappings = Vec::from_iter(
+            String::from_utf8_lossy(&maps).lines().filter_map(|line| mapping_in(line, &device)),
+        );
+        let mut found = MappedBuffer { inodes: Vec::new(), is_present: true };
+        for [address, length] in self.parts(buffer).ok()? {
+            let (start, used) =
+                (address.checked_add(skipped.min(length))?, length.saturating_sub(skipped).min(wanted));
+            (skipped, wanted) = (skipped.saturating_sub(length), wanted - used);
+            for (mapping, inode) in &mappings {
+                let common = start.max(mapping.start)..start.checked_add(used)?.min(mapping.end);
+                if !common.is_empty() {
+                    found.inodes.push(*inode);
+                    found.is_present &= self.is_present(common).unwrap_or(true);
+                }
+            }
+        }
+        (!found.inodes.is_empty()).then_some(found)
+    }
+
+    fn is_present(&self, addresses: Range<u64>) -> io::Result<bool> {
+        let pages = addresses.start / page_size() as u64..addresses.end.div_ceil(page_size() as u64);
+        let mut entries = vec![0u64; (pages.end - pages.start) as usize];
+        let table = File::open(format!("/proc/{}/pagemap", self.thread))?;
+        table.read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)?;
+        Ok(entries.iter().all(|entry| entry >> 63 == 1))
+    }
+
     /// Addresses and lengths.
-    fn parts(&self, write: &CallerWrite) -> io::Result<Vec<[u64; 2]>> {
-        match write.source {
+    fn parts(&self, source: Source) -> io::Result<Vec<[u64; 2]>> {
+        match source {
             Source::Buffer { address, length } => Ok(vec![[address, length]]),
             Source::Vector { address, count } => self.array(address, count.min(libc::UIO_MAXIOV as u64)),
         }
@@ -172,6 +226,16 @@ impl CallerMemory {
         let mut array = vec![T::new_zeroed(); count as usize];
         self.file()?.read_exact_at(array.as_mut_bytes(), address).map(|()| array)
     }
+}
+
+/// The addresses and the inode, if a line of `/proc/PID/maps` is about a shared mapping of a file on `device`.
+fn mapping_in(line: &str, device: &str) -> Option<(Range<u64>, u64)> {
+    let [addresses, rights, _, its_device, inode] = Vec::from_iter(line.split(' ').take(5))[..] else {
+        return None;
+    };
+    let (start, end) = addresses.split_once('-').filter(|_| rights.ends_with('s') && its_device == device)?;
+    let address = |text| u64::from_str_radix(text, 16).ok();
+    Some((address(start)?..address(end)?, inode.parse().ok()?))
 }
 
 /// Where a ring's submission entries start and end, if a line of `/proc/PID/maps` is about them.

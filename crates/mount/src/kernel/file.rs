@@ -48,6 +48,9 @@ pub struct KernelFile {
     #[serde(skip)]
     pub written_at: Option<Instant>,
     pub has_pages: bool,
+    /// The file has been open for writing while this node had pages.
+    #[serde(skip)]
+    pub may_have_writable_mapping: bool,
 }
 
 impl KernelFile {

@@ -25,6 +25,7 @@ use super::access::Access;
 use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
+use super::read_buffers::ReadBuffers;
 use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
@@ -40,6 +41,7 @@ pub struct Files {
     records: Records,
     update_forced: Condvar,
     page_reads: PageReads,
+    pub read_buffers: Arc<ReadBuffers>,
 }
 
 impl Files {
@@ -58,6 +60,7 @@ impl Files {
             records: records.clone(),
             update_forced: Condvar::new(),
             page_reads: PageReads::default(),
+            read_buffers: Arc::default(),
         })
     }
 
@@ -346,9 +349,30 @@ impl Files {
     /// Has the kernel write back and drop the file's pages.
     pub fn drop_pages(&self, inode: InodeId) {
         let nodes = self.nodes_with_pages(inode);
-        nodes
-            .into_iter()
-            .for_each(|node| self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX)));
+        for node in nodes {
+            self.while_dropping(node, || {
+                self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX))
+            });
+        }
+    }
+
+    /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
+    pub fn drop_all_pages(&self, node: u64) {
+        self.while_dropping(node, || self.device.drop_pages(node));
+    }
+
+    fn while_dropping(&self, node: u64, drop_pages: impl FnOnce()) {
+        if self.get(node).is_some_and(|file| file.may_have_writable_mapping) {
+            self.read_buffers.while_dropping(self.nodes.inode(node), drop_pages)
+        } else {
+            drop_pages()
+        }
+    }
+
+    pub fn note_writable_pages(&self, node: u64) {
+        if let Some(file) = self.table.lock().get_mut(&node) {
+            file.narrow(|file| file.may_have_writable_mapping = true);
+        }
     }
 
     /// Only these are told to drop pages, because that also makes the kernel ignore the attributes in replies that are in

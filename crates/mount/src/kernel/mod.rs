@@ -10,6 +10,7 @@ mod file;
 pub(crate) mod files;
 pub(crate) mod nodes;
 mod page_reads;
+pub(crate) mod read_buffers;
 pub(crate) mod records;
 pub(crate) mod refusals;
 mod renamers;
