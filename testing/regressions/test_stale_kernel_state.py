@@ -105,9 +105,17 @@ def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
     expect(is_gone, "a load gives the old bytes 15 s after another host synced new ones")
 
 
-@known_issue("false-end-of-file-at-the-remembered-size")
+@pytest.mark.parametrize(
+    "when",
+    [
+        "soon",
+        pytest.param(
+            "at once", marks=known_issue("false-end-of-file-at-the-remembered-size", sometimes=True)
+        ),
+    ],
+)
 @pytest.mark.parametrize("call", ["copy_file_range", "sendfile", "splice", "io_submit", "direct io_submit"])
-def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call):
+def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call, when):
     lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a" * PAGE)
@@ -120,7 +128,20 @@ def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call):
 
     read = {"copy_file_range": copied, "sendfile": sent, "splice": spliced}.get(call, read_asynchronously)
     found = read(source, PAGE, PAGE)
+    if when == "soon":
+        found = found or eventually(lambda: read(source, PAGE, PAGE), 20)
     expect(found == b"b" * PAGE, f"{call} of the second page gives {summary(found)}")
+
+
+def test_a_copy_that_starts_inside_the_remembered_size_reaches_the_true_end(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a" * PAGE)
+    source, target = os.open(here, os.O_RDWR), os.open(lab.path(0, "copy"), os.O_RDWR | os.O_CREAT)
+    write_file(there, b"b" * PAGE, PAGE)
+    while os.copy_file_range(source, target, MIB):
+        pass
+    expect(os.fstat(target).st_size == 2 * PAGE, f"the copy has {os.fstat(target).st_size} bytes")
 
 
 def work_in_a_moved_directory(lab):

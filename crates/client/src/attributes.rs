@@ -159,6 +159,20 @@ impl Client {
         Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
     }
 
+    /// As [`Self::getattr`], but the size may leave out what another client has yet to publish. So this never waits for a
+    /// writer that is silent, or costs it its lease.
+    pub fn published_attributes(&self, inode: InodeId) -> Result<Attributes> {
+        let inode = self.core.inode(inode)?;
+        let mut state = inode.state.lock();
+        let attributes = if state.knows_contents() && inode.session.is_valid() {
+            state.attributes
+        } else {
+            let info = self.core.acquire(&inode, &mut state, Want::Name, None)?;
+            state.merged(info.attributes)
+        };
+        Ok(Attributes::new(inode.id, &attributes))
+    }
+
     /// A change of size through a handle whose writes have failed is refused. After a failed write the kernel truncates
     /// to the size that it last knew, which could remove other hosts' data.
     pub fn setattr(

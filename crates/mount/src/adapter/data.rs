@@ -3,7 +3,7 @@
 use std::cell::{Cell, LazyCell};
 
 use catena_client::{
-    Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
+    Client, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
 };
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -319,6 +319,10 @@ impl Adapter {
             if step != Ok(size as usize) {
                 break;
             }
+        }
+        // The kernel has cut the copy at the source's remembered size, where it would end the next one too.
+        if self.files.may_have_had_size(node, request.source_offset + copied) && target.0 != header.node {
+            self.growth.follow(InodeId(header.node), Client::getattr);
         }
         self.check_may_copy_into(target)?;
         if copied > 0 {

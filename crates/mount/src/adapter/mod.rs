@@ -6,6 +6,7 @@
 
 mod attributes;
 mod data;
+mod growth;
 mod immutable;
 mod locks;
 mod names;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::growth::Growth;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
@@ -63,6 +65,7 @@ pub struct Adapter {
     last_directories: LastDirectories,
     lock_waiters: AtomicUsize,
     records: Records,
+    growth: Arc<Growth>,
     device: Arc<Device>,
     pub mapped: Arc<MappedNodes>,
     leftovers: Arc<Leftovers>,
@@ -101,6 +104,7 @@ impl Adapter {
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
+            growth: Growth::start(client.clone(), files.clone())?,
             device,
             mapped: Arc::new(MappedNodes::create()?),
             client,

@@ -15,8 +15,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use catena_client::{Client, Handle, InodeId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Adapter;
 use crate::fuse::Device;
@@ -28,11 +29,13 @@ use crate::kernel::records::Saved;
 /// steps, so that a pause of this whole process counts as one step only.
 const SETTLING_STEPS: u32 = 50;
 const SETTLING_STEP: Duration = Duration::from_millis(100);
+const MAX_RAISE_WAIT: Duration = Duration::from_secs(2);
 
 /// The records that are true only while no request is served. Dropping this before the table is closed removes them,
 /// and the adapter may then serve again.
-pub struct HandedOver {
+pub struct HandedOver<'adapter> {
     _records: Vec<Saved>,
+    _raising: MutexGuard<'adapter, ()>,
 }
 
 impl Adapter {
@@ -42,13 +45,15 @@ impl Adapter {
     }
 
     /// Saves the state that a crash would lose. No request may be in progress.
-    pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
+    pub fn hand_over(&self) -> anyhow::Result<HandedOver<'_>> {
+        let _raising =
+            self.growth.raising.try_lock_for(MAX_RAISE_WAIT).context("a file's size is being fetched")?;
         self.records.check_complete()?;
         self.files.hand_over();
         let mut records = self.baselines.hand_over()?;
         records.extend(self.approvals.hand_over(&self.records)?);
         records.extend(self.windows.hand_over()?);
-        Ok(HandedOver { _records: records })
+        Ok(HandedOver { _records: records, _raising })
     }
 
     /// Call after [`Self::hand_over`], before any lease goes back.

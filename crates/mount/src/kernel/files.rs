@@ -321,15 +321,24 @@ impl Files {
         if self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size) {
             // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
             self.device.drop_attributes(node);
-            self.fetch_and_raise(node, 0, fetch, |size| self.raise_size_beside_read(node, size))?;
+            self.raise_to_true_size(node, fetch)?;
         }
         Ok(())
     }
 
-    /// The kernel sets the size, and then waits for the last page, which may be the one that the caller is reading.
-    fn raise_size_beside_read(&self, node: u64, size: u64) {
+    /// As [`Self::getattr`], outside a `GETATTR`.
+    pub fn raise_to_true_size(&self, node: u64, fetch: impl FnOnce() -> Result<Attributes>) -> Result<()> {
+        // The kernel sets the size, and then waits for the last page, which may be one that the caller is reading.
         let device = self.device.clone();
-        until_blocked(move || device.raise_size(node, size));
+        self.fetch_and_raise(node, 0, fetch, |size| until_blocked(move || device.raise_size(node, size)))
+            .map(drop)
+    }
+
+    /// The nodes of a regular file whose remembered size may be below `size`.
+    pub fn nodes_shorter_than(&self, inode: InodeId, size: u64) -> Vec<u64> {
+        let (table, mut nodes) = (self.table.lock(), self.nodes.all(inode));
+        nodes.retain(|node| table.get(node).is_some_and(|file| file.state().min_size < size));
+        nodes
     }
 
     /// For a node of any kind.
