@@ -88,10 +88,8 @@ fn copy_cluster(cluster: &Cluster, step: &Step, mut add: impl FnMut(Part) -> Res
 fn keep_chunks(cluster: &Cluster, volume: u32, is_complete: bool) -> Result<()> {
     let (leader, request) =
         (cluster.meta(&cluster.status()?, volume)?, Request::KeepForBackup { is_complete });
-    match leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT) {
-        Err(catena_wire::Error::Unsupported { .. }) => Ok(()),
-        outcome => Ok(outcome?.map(drop)?),
-    }
+    leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
+    Ok(())
 }
 
 /// Copies the chain table too, if the store has it.

@@ -395,9 +395,6 @@ async fn attempt(
         _ = links.changed() => return Ok(None),
         error = interruption(), if interruptible => return Err(error),
     };
-    if let (Err(Unsupported { .. }), Some(older)) = (&outcome, for_version_7(request)) {
-        return Box::pin(attempt(joined, &older, links, interruptible)).await;
-    }
     match outcome {
         // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
         Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
@@ -413,19 +410,6 @@ async fn attempt(
         interrupt::check()?;
     }
     Ok(None)
-}
-
-/// The nearest request that a meta server of protocol version 7 knows, if it does not know this one.
-fn for_version_7(request: &Request) -> Option<Request> {
-    let Request::Call(call @ Call { operation: Operation::Acquire { inode, want }, .. }) = request else {
-        return None;
-    };
-    let want = match want {
-        meta::Want::Cache => meta::Want::Read,
-        meta::Want::WriteBack | meta::Want::Map => meta::Want::Own,
-        _ => return None,
-    };
-    Some(Request::Call(Call { operation: Operation::Acquire { inode: *inode, want }, ..call.clone() }))
 }
 
 /// Larger appends pause for longer, so that resending them to a busy leader does not saturate the network.

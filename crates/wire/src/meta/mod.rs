@@ -105,7 +105,19 @@ impl Service for Meta {
         match request {
             _ if version >= 8 => None,
             Request::JoinAsWitness { join, .. } => Some(Request::Join(join.clone())),
-            Request::CallAsWitness(call) => Some(Request::Call(call.clone())),
+            Request::CallAsWitness(call) => {
+                let mut call = call.clone();
+                if let Operation::Acquire { want, .. } = &mut call.operation {
+                    *want = match *want {
+                        Want::Cache => Want::Read,
+                        Want::WriteBack | Want::Map => Want::Own,
+                        known => known,
+                    };
+                }
+                Some(Request::Call(call))
+            }
+            // Such a server keeps no chunks, but its answer must still show whether it leads.
+            Request::KeepForBackup { .. } => Some(Request::Usage),
             _ => None,
         }
     }
