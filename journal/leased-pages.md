@@ -30,7 +30,8 @@ A drop waits in the kernel for each page that is being read or written back.
 - A write-back may need ownership. During a drop it is answered at once and queued. It then counts as an unsynced write.
 - The kernel writes nothing back during a truncate, which itself gives the lease back. That drop is waited for only 0.25 s.
 
-Page reads get a turn of 25 ms once their lease is wanted, so that both sides make progress.
+Page reads get a turn of 25 ms once their lease is wanted, so that both sides make progress. The kernel drops modified pages one request
+at a time, so a writer can wait long for a drop: up to 18 s behind 600 threads that stored all over 150 MiB, on an overloaded machine.
 
 ## When the serving process cannot drop them
 

@@ -13,7 +13,7 @@ open files when the serving process has died, or has not run by then. It goes ar
 
 **What remains.** A load makes no request, so some process of the mount must run to stop it. Pages stay if the supervisor is frozen or
 killed too, and for a moment after a whole machine thaws. The supervisor needs a thread for each modified page that it goes around, and
-stops at about a hundred of them. And a lease goes back before its pages have gone if the drop takes over 10 s, or over 0.25 s while this
+stops at about a hundred of them. And a lease goes back before its pages have gone if the drop writes nothing back for 60 s, or for 0.25 s while this
 host truncates the file: the kernel writes no page back during a truncate (`fuse_set_nowrite`).
 
 **Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`. Its case with a frozen

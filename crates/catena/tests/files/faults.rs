@@ -83,6 +83,22 @@ fn a_cached_file_is_found_opened_and_read_without_meta_and_an_owner_outlasts_a_r
 
 /// Meta may give the file to another host as soon as the lease is over, and could not tell this one.
 #[test]
+fn a_write_waits_for_a_drop_of_pages_that_takes_longer_than_a_lease() {
+    let cluster = Cluster::up();
+    let [writer, reader] = cluster.clients();
+    store(&writer, "file", b"cached");
+    let file = File::open(&reader, "file");
+    reader.page_lease(file.handle).unwrap().acquire().unwrap();
+    let (sender, dropped) = std::sync::mpsc::channel();
+    reader.on_stale_pages(move |_| {
+        std::thread::sleep(catena_wire::meta::SESSION_LEASE * 6 / 5);
+        let _ = sender.send(());
+    });
+    store(&writer, "file", b"newer!");
+    assert!(dropped.try_recv().is_ok(), "the write returned while the pages were stale");
+}
+
+#[test]
 fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     let cluster = Cluster::up();
     let [writer, reader] = cluster.clients();

@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, LeaseMode, Timestamp, Want};
+use catena_wire::meta::{LeaseMode, Timestamp, Want};
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -35,8 +35,8 @@ const RECENTLY_MODIFIED_SECONDS: u64 = 30;
 const TURN: Duration = Duration::from_millis(25);
 /// How long a program is given to use a page that has just been read, and to ask for the next.
 const PAUSE: Duration = Duration::from_millis(2);
-/// A host that cannot drop its pages keeps others waiting for no longer than a silent host does.
-const MAX_DROP_TIME: Duration = meta::SESSION_LEASE;
+/// A drop that has written nothing back for this long is taken to be stuck. It is time enough for 100 GiB of clean pages.
+const MAX_DROP_TIME: Duration = Duration::from_secs(60);
 /// The kernel writes no page back while it waits for a truncate, and the truncate waits for the lease to go back. So a
 /// drop that has met a modified page cannot finish first.
 const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
@@ -275,10 +275,14 @@ impl Core {
     }
 
     fn drop_pages_in_time(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
-        let (invalidator, began) = (&self.inodes.invalidator, Moment::now());
+        let (invalidator, mut began) = (&self.inodes.invalidator, Moment::now());
+        let mut write_backs = state.write_backs.latest();
         state.drop_pages(false);
         inode.changed.notify_all();
         while invalidator.is_dropping(inode.id) {
+            if std::mem::replace(&mut write_backs, state.write_backs.latest()) != write_backs {
+                began = Moment::now();
+            }
             let may_be_held_up = state.pages.truncates > 0 && state.writable_opens > 0;
             if Moment::now() - began > if may_be_held_up { MAX_DROP_TIME_IN_TRUNCATE } else { MAX_DROP_TIME }
             {

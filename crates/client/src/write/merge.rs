@@ -73,7 +73,7 @@ impl WriteBacks {
         self.uncovered = self.latest();
     }
 
-    fn latest(&self) -> u64 {
+    pub fn latest(&self) -> u64 {
         self.applied + self.queue.len() as u64
     }
 
