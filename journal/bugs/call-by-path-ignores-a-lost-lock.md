@@ -1,13 +1,20 @@
-# A call by path ignores that its host has lost the file's lock
+# A call by path ignored that its host had lost the file's lock
 
-**Status:** open. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A host held an `flock` and was partitioned. Another host took the lock, wrote and synced. The first host then opened the file again with `O_TRUNC`, as `flock FILE -c 'command > FILE'` does.
 When the partition ended, that emptied the file.
 
-**Cause.** A lost lock fails the descriptors that were open, and the truncates, removals and renames that the client had begun. A later call by path first waits in a lookup, and reaches the client as a new call after the loss.
-Nothing in it says whether its caller is the former holder, a child of the holder, or an unrelated process.
+**Cause.** A lost lock failed only the descriptors that were open, and the truncates, removals and renames that the client had begun. A later call by
+path first waits in a lookup, and reaches the client as a new call after the loss. Nothing in it says whether its caller is the former holder, a child
+of the holder, or an unrelated process.
 
-**Fix.** Not yet attempted. The host could refuse every change to the file until the descriptors that lost the lock are closed. That would also fail a program that reopens the file to recover, and the host's other processes.
+**Fix.** While a descriptor that lost a lock is open, its host refuses every write, truncate, removal and rename of that file with `EIO`, unless it
+holds a lock on the file again. So a program can recover by closing the file, or by opening and locking it again. Emptying an empty file succeeds,
+because programs do that to lock files. Stores to a new mapping are not refused, because their write-back comes too late to tell the program.
 
-**Test.** `test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path` in `testing/regressions/test_write_guarantees.py`.
+**Cost.** Until that descriptor is closed, the host's other processes cannot change the file without a lock either. Each refusal takes a second,
+because the kernel reports a last close late.
+
+**Test.** `test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path` and the test after it, in
+`testing/regressions/test_write_guarantees.py`.

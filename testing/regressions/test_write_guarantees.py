@@ -318,7 +318,6 @@ def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
     assert read_file(tree / "file") == b"data"
 
 
-@known_issue("call-by-path-ignores-a-lost-lock")
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -333,3 +332,48 @@ def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.do("heal", "mount-0")
     assert late.has_ended(60)
     expect(read_file(there) == b"new", f"the file has {read_file(there)}")
+
+
+def lose_locks(lab, *names):
+    """The second host takes the first's locks, and writes to all but `empty`. Returns the old descriptors."""
+    lab.up()
+    old = [os.open(lab.path(0, name), os.O_RDWR | os.O_CREAT) for name in names]
+    new = [os.open(lab.path(1, name), os.O_RDWR) for name in names]
+    for descriptor in old:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    lab.do("cut", "mount-0")
+    for name, descriptor in zip(names, new, strict=True):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"" if name == "empty" else b"new")
+        os.close(descriptor)
+    lab.do("heal", "mount-0")
+    wait_until(lambda: isinstance(attempt(os.pread, old[0], 1, 0), OSError), "the loss is reported")
+    return old
+
+
+def test_a_host_that_has_lost_a_lock_changes_the_file_only_after_a_close_or_a_new_lock(lab):
+    old, _ = lose_locks(lab, "file", "empty")
+    here, there = lab.paths("file")
+    write_file(draft := lab.path(0, "draft"), b"late")
+    again = os.open(here, os.O_RDWR)
+    changes = [
+        (os.pwrite, again, b"late", 0),
+        (os.truncate, here, 1),
+        (os.rename, draft, here),
+        (os.unlink, here),
+    ]
+    for change in changes:
+        outcome = attempt(*change)
+        expect(isinstance(outcome, OSError), f"{change[0].__name__} gives {outcome!r}")
+    lab.crash("mount-0")
+    expect(isinstance(attempt(os.truncate, here, 1), OSError), "a new serving process forgets the loss")
+    assert read_file(there) == b"new"
+
+    os.close(os.open(lab.path(0, "empty"), os.O_WRONLY | os.O_TRUNC))
+    fcntl.flock(again, fcntl.LOCK_EX)
+    os.pwrite(again, b"own", 0)
+    os.close(again)
+    assert read_file(there) == b"own"
+    attempt(os.close, old)
+    os.truncate(here, 1)
+    assert read_file(there) == b"o"

@@ -295,6 +295,13 @@ impl Core {
         file: Option<&OpenFile>,
         changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
+        // A program that empties a lock file before it locks it must get as far as the lock.
+        if changes.size == Some(0) && file.is_none() && self.has_lost_lock(&inode.state.lock()) {
+            let present = self.status(inode)?;
+            if present.size == 0 {
+                return Ok(present);
+            }
+        }
         let truncates = u32::from(changes.size.is_some());
         inode.state.lock().pages.truncates += truncates;
         let outcome = self.apply_changes(inode, file, changes);
@@ -310,6 +317,9 @@ impl Core {
     ) -> Result<meta::Attributes> {
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
+        if changes.size.is_some() {
+            self.check_no_lost_lock(&mut state)?;
+        }
         let errors_at_start = state.errors.counts();
         let check = |state: &State| match file {
             Some(file) => file.check_writes(state),

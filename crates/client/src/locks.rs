@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use catena_types::Moment;
 use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
 
-use crate::handle::locks::{Holder, Lock, LockFamily, Ranges, Wanted};
-use crate::inode::Inode;
+use crate::client::Core;
+use crate::handle::locks::{Holder, Lock, LockFamily, MAX_RELEASE_DELAY, Ranges, Wanted};
+use crate::inode::{Guard, Inode, State};
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// How many callers keep asking for the same lock at once.
@@ -48,6 +49,30 @@ impl Client {
             Reply::Conflict(conflict) => Ok(conflict.map(Lock::from)),
             _ => Err(Error::unexpected_reply()),
         }
+    }
+}
+
+impl Core {
+    /// Call before any change to a file. A holder that has lost its lock may not know, and a call by path or through a new
+    /// descriptor does not show who made it. So this client refuses them all until that holder closes the file, unless it
+    /// has a lock on the file again.
+    pub fn check_no_lost_lock(&self, state: &mut Guard<'_>) -> Result<()> {
+        let mut first_seen = None;
+        while self.has_lost_lock(state) {
+            // The holder may have closed the file already, which the kernel reports late.
+            if Moment::now() - *first_seen.get_or_insert_with(Moment::now) > MAX_RELEASE_DELAY {
+                return Err(Error::io(
+                    "a lock on this file was lost; close its descriptor, or lock the file again",
+                ));
+            }
+            Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
+        }
+        Ok(())
+    }
+
+    pub fn has_lost_lock(&self, state: &State) -> bool {
+        let has_lost = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
+        !state.locks.holds_any() && state.locks.handles().any(has_lost)
     }
 }
 

@@ -18,7 +18,7 @@ use super::Handle;
 use crate::recovery::LockFact;
 
 /// How long after a `close` the kernel may yet report that it was the file's last. It normally takes microseconds.
-const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// The system call that a lock comes from: `flock` or `fcntl`. Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -110,6 +110,11 @@ impl HeldLocks {
     pub fn is_holder(&self, lock: &Lock) -> bool {
         let holding = self.holders.get(&(lock.family, lock.owner));
         holding.is_some_and(|holding| holding.handles.values().any(|ranges| !ranges.is_empty()))
+    }
+
+    /// The handles through which a lock has been requested.
+    pub fn handles(&self) -> impl Iterator<Item = Handle> {
+        self.holders.values().flat_map(|holding| holding.handles.keys().copied())
     }
 
     fn is_used_by(&self, handle: Handle) -> bool {

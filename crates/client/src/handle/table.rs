@@ -86,6 +86,11 @@ impl OpenFile {
         state.errors.check_reads_since(&self.errors_at_open)
     }
 
+    /// Whether the file, or a lock on it, has gone to another host while this handle was open.
+    pub fn has_lost_file(&self, state: &State) -> bool {
+        state.errors.check_reads_since(&self.errors_at_open).is_err()
+    }
+
     pub fn check_writes(&self, state: &State) -> Result<()> {
         state.errors.check_writes_since(&self.errors_at_open)
     }

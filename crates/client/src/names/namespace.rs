@@ -143,7 +143,7 @@ impl Client {
     /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
     pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
-        let check = self.core.check_of_locks(&[(parent, name)]);
+        let check = self.core.check_of_locks(&[(parent, name)])?;
         let (target_release, parent_release) =
             (self.core.release_before_unlink(parent, name), self.core.release_directory_early(parent));
         // The kernel checks the directory's permissions again before the next removal.
@@ -188,7 +188,7 @@ impl Client {
     ) -> Result<()> {
         check_same_volume(parent, new_parent)?;
         let core = &self.core;
-        let check = core.check_of_locks(&[(parent, name), (new_parent, new_name)]);
+        let check = core.check_of_locks(&[(parent, name), (new_parent, new_name)])?;
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
         releases.extend(match mode {
             RenameMode::Replace => core.release_before_unlink(new_parent, new_name),
@@ -362,15 +362,19 @@ impl Core {
     }
 
     /// Returns a check that fails once another host has been given a file that is locked now, and has one of these names.
-    fn check_of_locks(&self, names: &[(InodeId, &[u8])]) -> impl Fn() -> Result<()> + use<> {
-        let named = names.iter().filter_map(|&(parent, name)| self.inodes.guess(parent, name));
-        let locked = Vec::from_iter(named.filter_map(|inode| {
-            let state = inode.state.lock();
-            state.locks.holds_any().then(|| (inode.clone(), state.errors.counts()))
-        }));
-        move || {
-            locked.iter().try_for_each(|(inode, errors)| inode.state.lock().errors.check_reads_since(errors))
+    /// Fails at once if such a lock has been lost already.
+    fn check_of_locks(&self, names: &[(InodeId, &[u8])]) -> Result<impl Fn() -> Result<()> + use<>> {
+        let mut locked = Vec::new();
+        for inode in names.iter().filter_map(|&(parent, name)| self.inodes.guess(parent, name)) {
+            let mut state = inode.state.lock();
+            self.check_no_lost_lock(&mut state)?;
+            if state.locks.holds_any() {
+                locked.push((inode.clone(), state.errors.counts()));
+            }
         }
+        Ok(move || {
+            locked.iter().try_for_each(|(inode, errors)| inode.state.lock().errors.check_reads_since(errors))
+        })
     }
 
     /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and

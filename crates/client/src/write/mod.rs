@@ -183,7 +183,10 @@ impl Client {
     fn change<T>(&self, handle: Handle, change: impl FnOnce(&OpenFile) -> Result<T>) -> Result<T> {
         let file = self.core.handles.writable(handle)?;
         self.core.check_running()?;
-        file.check_writes(&file.inode.state.lock())?;
+        let mut state = file.inode.state.lock();
+        file.check_writes(&state)?;
+        self.core.check_no_lost_lock(&mut state)?;
+        drop(state);
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
             // `EAGAIN` refuses a write of unknown kind before it begins, so the handle stays usable.
