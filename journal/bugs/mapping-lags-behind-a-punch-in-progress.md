@@ -1,12 +1,20 @@
-# A mapping shows bytes that its own host's `read` has already seen punched
+# A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
-**How it showed.** One thread punched a hole. Before that call returned, a second thread on the same host read zeros there with `read`, and then loaded the old bytes through a mapping.
-`catena-test races --faults reset,meta,manager,storage,kill` found it once, in round 35244501631031 of seed 8206.
+**How it showed.** One thread punched a hole. Before that call returned, a second thread on the same host read zeros there with `read`, and
+then loaded the old bytes through a mapping. `catena-test races` found it.
 
-**Cause.** Not confirmed. The history suggests that the file's pages are dropped only at the end of the punch, while reads already see it on the chain. A punch now ends with a commit, which lengthens that time.
+**Cause.** The pages were dropped only at the end of the punch. A write had the same flaw, if a page was read again after the kernel's own
+drop.
 
-**Fix.** Not yet attempted. Drop the pages before the punch is sent, and hold back page faults until it has landed.
+**Fix.** A punch or a write first drops its range, and page reads of that range take turns with it. The range is dropped again before the
+call returns.
 
-**Test.** None that shows it reliably: it needs a load within the few milliseconds of a punch. `catena-test races --calls` with punches, reads and loads can find it.
+**Cost.** A write to a mapped file waits for two drops.
+
+**What remains.** To rule out a deadlock, neither side waits for more than 2 s. So if a punch or write stalls for longer, a page can be read
+under it. No load that begins after the call has returned is affected.
+
+**Test.** None for what remains, which needs a page read to finish under a stalled change, and a load just before that change returns.
+`test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole` in `testing/regressions/test_mapped_stores.py` shows the rest.

@@ -326,3 +326,20 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
     watcher.result()
     expect(outcome is None, f"filling the mapping ends with {outcome!r}")
     expect(read_file(lab.path(1, "array")) == data, "some of the bytes that were read are gone")
+
+
+def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
+    lab.up(mounts=1)
+    descriptor, punch_and_keep_size = opened(lab.path(0, "file")), 3
+    os.ftruncate(descriptor, 2 * PAGE)
+    reader = os.open(lab.path(0, "file"), os.O_RDONLY)
+    mapping, page = Mapping(reader, PAGE, writable=False), ctypes.c_long(PAGE)
+    for _ in range(100):
+        os.pwrite(descriptor, b"x", 0)
+        mapping.load(0, 1)
+        punch = in_thread(libc.fallocate, descriptor, punch_and_keep_size, ctypes.c_long(0), page)
+        while os.pread(reader, 1, 0) == b"x":
+            assert not punch.has_ended(0) or punch.result() == 0
+        found = mapping.load(0, 1)
+        expect(found == b"\0", f"a load gives {found} after a read gave a zero")
+        assert punch.result() == 0

@@ -259,9 +259,13 @@ impl Adapter {
         if header.uid != 0 {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
-        self.client.fallocate(handle, request.offset, request.length, request.mode).errno()?;
-        // The kernel is about to zero parts of pages by itself, which their baselines would not show.
-        if request.mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
+        let allocate = || self.client.fallocate(handle, request.offset, request.length, request.mode).errno();
+        if request.mode & !libc::FALLOC_FL_KEEP_SIZE == 0 {
+            allocate()?;
+        } else {
+            let zeroed = request.offset..request.offset.saturating_add(request.length);
+            self.files.change_bytes(InodeId(header.node), node, zeroed, allocate)?;
+            // The kernel is about to zero parts of pages by itself, which their baselines would not show.
             self.files.drop_pages(InodeId(header.node));
         }
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {

@@ -40,7 +40,7 @@ pub struct Files {
     table: Mutex<HashMap<u64, Box<SavedFile>>>,
     records: Records,
     update_forced: Condvar,
-    page_reads: PageReads,
+    page_reads: Arc<PageReads>,
     pub read_buffers: Arc<ReadBuffers>,
 }
 
@@ -59,7 +59,7 @@ impl Files {
             table: Mutex::new(table),
             records: records.clone(),
             update_forced: Condvar::new(),
-            page_reads: PageReads::default(),
+            page_reads: Arc::default(),
             read_buffers: Arc::default(),
         })
     }
@@ -259,7 +259,7 @@ impl Files {
             file.change(node, &self.records, |file| file.has_pages = true);
         }
         if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(node, bytes.clone(), &mut read);
+            let outcome = self.page_reads.serve(inode, node, bytes.clone(), &mut read);
             // An alias's first read may have gone around this one.
             if self.aliases_with_pages(inode, node).is_empty() {
                 return outcome;
@@ -393,10 +393,6 @@ impl Files {
     }
 
     /// Serves a write through `node`, and keeps the file's pages in step with it.
-    ///
-    /// The kernel drops that node's pages before the write, but older kernels keep a page that is read again before the
-    /// write has been applied. The pages of the file's aliases are dropped before the write, which writes back their
-    /// changes first, and again after it.
     pub fn keep_pages_fresh<T>(
         &self,
         inode: InodeId,
@@ -408,13 +404,37 @@ impl Files {
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
             return write();
         }
-        let written = request.offset..request.offset.saturating_add(request.size.into());
-        // Each node has its own remembered size, so an append may land anywhere.
-        let drop_aliases = || self.drop_for_transfer(self.aliases_with_pages(inode, node), 0..u64::MAX);
-        drop_aliases();
-        let outcome = write();
-        drop_aliases();
-        self.drop_for_transfer(self.size_if_paged(node).map(|_| node).into_iter().collect(), written);
+        // An append lands at the true end, which only the node that has the pages is sure to know.
+        let bytes = if !self.aliases_with_pages(inode, node).is_empty() {
+            0..u64::MAX
+        } else if self.may_have_had_size(node, request.offset) {
+            self.get(node).map_or(0, |file| file.min_size.min(request.offset))..u64::MAX
+        } else {
+            request.offset..request.offset.saturating_add(request.size.into())
+        };
+        self.change_bytes(inode, node, bytes, write)
+    }
+
+    /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case a page read has
+    /// stopped waiting: older kernels would keep that page.
+    pub fn change_bytes<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: Range<u64>,
+        change: impl FnOnce() -> T,
+    ) -> T {
+        let outcome = self.page_reads.exclude(inode, node, &bytes, || {
+            let (nodes, page_reads) = (self.nodes_with_pages(inode), self.page_reads.clone());
+            let (device, bytes) = (self.device.clone(), bytes.clone());
+            if !nodes.is_empty() {
+                with_deadline(move || {
+                    nodes.into_iter().for_each(|it| page_reads.drop_other_pages(&device, it, &bytes))
+                });
+            }
+            change()
+        });
+        self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
         outcome
     }
 

@@ -4,6 +4,9 @@
 //! this host gets only after the drop, or for a chain that is down. Its pages hold nothing yet, so the drop goes around
 //! them. A read can also begin during the drop and stop it. That attempt is then left to end by itself, and another
 //! takes its place.
+//!
+//! Page reads and this host's changes to the same bytes take turns, in the order of their arrival. So no page shows the
+//! old bytes once a `read` can see the new.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -19,11 +22,14 @@ use crate::fuse::Device;
 
 /// How often a drop that has not finished looks for a read that may have stopped it.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A change can itself wait for a page, when it raises the remembered size. So neither side waits for longer than this.
+const MAX_TURN_WAIT: Duration = Duration::from_secs(2);
 
 /// The page reads that are being served, and have not yet learned whether their bytes may become pages.
 #[derive(Default)]
 pub struct PageReads {
     table: Mutex<Table>,
+    ended: Condvar,
     /// The files for which a read [has its turn](Self::serve_in_turn).
     turns: Mutex<HashSet<InodeId>>,
     turn_ended: Condvar,
@@ -31,26 +37,56 @@ pub struct PageReads {
 
 #[derive(Default)]
 struct Table {
-    reads: Vec<PageRead>,
+    reads: Vec<Entry>,
+    changes: Vec<Entry>,
     latest: u64,
 }
 
-struct PageRead {
+struct Entry {
     number: u64,
+    inode: InodeId,
     node: u64,
     bytes: Range<u64>,
 }
 
+impl Entry {
+    fn precedes(&self, number: u64, inode: InodeId, bytes: &Range<u64>) -> bool {
+        // A change to part of a page concerns the whole page, and reads are of whole pages.
+        self.number < number
+            && self.inode == inode
+            && self.bytes.start < bytes.end
+            && bytes.start < self.bytes.end
+    }
+}
+
 impl PageReads {
-    /// Has drops go around `bytes` while `read` runs.
-    pub fn serve<T>(&self, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
+    /// Runs `change` once the earlier reads of `bytes` have ended, and holds back later ones.
+    pub fn exclude<T>(&self, inode: InodeId, node: u64, bytes: &Range<u64>, change: impl FnOnce() -> T) -> T {
         let mut table = self.table.lock();
         table.latest += 1;
         let number = table.latest;
-        table.reads.push(PageRead { number, node, bytes });
+        table.changes.push(Entry { number, inode, node, bytes: bytes.clone() });
+        let must_wait = |table: &mut Table| table.reads.iter().any(|it| it.precedes(number, inode, bytes));
+        self.ended.wait_while_for(&mut table, must_wait, MAX_TURN_WAIT);
+        drop(table);
+        let outcome = change();
+        self.table.lock().changes.retain(|change| change.number != number);
+        self.ended.notify_all();
+        outcome
+    }
+
+    /// Has drops go around `bytes` while `read` runs.
+    pub fn serve<T>(&self, inode: InodeId, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
+        let mut table = self.table.lock();
+        table.latest += 1;
+        let number = table.latest;
+        table.reads.push(Entry { number, inode, node, bytes: bytes.clone() });
+        let must_wait = |table: &mut Table| table.changes.iter().any(|it| it.precedes(number, inode, &bytes));
+        self.ended.wait_while_for(&mut table, must_wait, MAX_TURN_WAIT);
         drop(table);
         let outcome = read();
         self.table.lock().reads.retain(|read| read.number != number);
+        self.ended.notify_all();
         outcome
     }
 
@@ -62,7 +98,7 @@ impl PageReads {
         bytes: Range<u64>,
         read: impl FnOnce() -> T,
     ) -> T {
-        let outcome = self.serve(node, bytes, || {
+        let outcome = self.serve(inode, node, bytes, || {
             self.turn_ended.wait_while(&mut self.turns.lock(), |turns| !turns.insert(inode));
             // The thread for which the last page was read gets to use it.
             std::thread::sleep(POLL_INTERVAL / 4);
