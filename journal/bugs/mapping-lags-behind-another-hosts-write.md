@@ -2,13 +2,12 @@
 
 **Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
-**How it showed.** With no fault, they gave old bytes for about a second after another host's `fsync` had returned. One `sendfile` could
-return two versions of one chunk.
+**How it showed.** With no fault, they gave old bytes for about a second after another host's `fsync` had returned.
 
 **Cause.** The kernel may cache pages under a shared lease. The mount drops them once a second, and no recall waits for that.
 
 **Fix.** The kernel reads a page only under a cached or owned lease, which goes back only once the pages have been written back and dropped.
-See [the lease for pages](../leased-pages.md).
+See [the lease for pages](../leased-pages.md). One call [can still return two versions of a chunk](sendfile-mixes-two-writes.md).
 
 **Cost.** Hosts that map a file and hosts that write it take turns. That entry has the figures.
 

@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import socket
 import time
 
 import pytest
@@ -408,3 +409,36 @@ def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
     expect(isinstance(writer, int), f"opening it for writing gives {writer!r}")
     os.write(writer, b"word")
     assert os.read(reader, 4) == b"word"
+
+
+@pytest.mark.parametrize(
+    "offset", [pytest.param(5000, marks=known_issue("sendfile-gives-zeros-past-the-end")), 100_000]
+)
+def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened(lab, offset):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"a" * MIB)
+    ours = os.open(here, os.O_RDWR)
+    os.truncate(there, 0)
+    # The refusal leaves the mount unsure whether the remembered size is too large or too small.
+    refusal = attempt(AsyncIo.write(ours, b"record", 0, os.RWF_APPEND).wait)
+    assert isinstance(refusal, InterruptedError), refusal
+    write_file(there, b"b" * 5000, 0)
+    found = sent(ours, offset, 100)
+    expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
+
+
+@known_issue("sendfile-mixes-two-writes")
+def test_one_sendfile_gives_one_version_of_a_chunk(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a" * MIB)
+    source, (sender, receiver) = os.open(here, os.O_RDONLY), socket.socketpair()
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, PAGE)
+    sending = in_thread(os.sendfile, sender.fileno(), source, 0, MIB)
+    found = receiver.recv(1)
+    writing = in_thread(write_file, there, b"b" * MIB, 0)
+    writing.has_ended(20)  # It may wait for the sendfile.
+    found += receiver.recv(MIB - 1, socket.MSG_WAITALL)
+    assert sending.result() == MIB
+    expect(found == b"a" * MIB, f"one sendfile gives {summary(found)}")

@@ -133,7 +133,11 @@ impl Adapter {
         let filled = loop {
             let filled = self.files.read_pages(inode, node, bytes.clone(), || {
                 let size = lease.acquire().errno()?;
-                self.files.prepare_for_pages(node, size, || self.client.getattr(inode).errno())?;
+                // Past the end, the remembered size is too large. Preparing would make the kernel ignore the short answer
+                // that corrects it, and keep pages of zeros.
+                if request.offset < size {
+                    self.files.prepare_for_pages(node, size, || self.client.getattr(inode).errno())?;
+                }
                 self.note_mapped(node);
                 read(ReadKind::PageCache)
             })?;
