@@ -57,7 +57,7 @@ impl NewChunk<'_> {
             }
             std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
-        Err(Error::stopped())
+        Err(Error::io("the file's unsynced writes have been dropped"))
     }
 }
 
