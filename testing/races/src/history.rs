@@ -128,6 +128,8 @@ pub struct Call {
     pub is_frail: bool,
     /// Its host is frail only because its serving process is killed.
     pub may_crash: bool,
+    /// Its caller was killed before it returned.
+    pub was_killed: bool,
     pub thread: usize,
     /// The file that it was about, or that it found.
     pub inode: Option<u64>,

@@ -69,9 +69,11 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> boo
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
         let syncs = own().filter(|sync| persists(history, sync) && sync.answered() && sync.end < from);
-        // What an earlier crash lost cannot be lost again.
+        // What an earlier crash or kill lost cannot be lost again.
+        let kills = history.timeline.hits_during(host, 0, from).filter(|hit| hit.killed && hit.until < from);
         let crashes = history.timeline.crashes_of(host).filter(|crash| crash.until < from);
-        let clean_at = syncs.map(|sync| sync.start).chain(crashes.map(|crash| crash.from)).max();
+        let losses = crashes.map(|crash| crash.from).chain(kills.map(|hit| hit.from));
+        let clean_at = syncs.map(|sync| sync.start).chain(losses).max();
         let is_own_sync = |change: &Call| is_sync(history, change) && change.answered() && change.end < from;
         let is_unsynced = |change: &Call| {
             (changes_contents(change) || creates(change))
@@ -204,6 +206,20 @@ mod tests {
         for wrong in [fail_sync(&reported, "unsynced"), fail_sync(&sketch, "synced")] {
             assert_eq!(verdict(&wrong), ["an error reached an application"]);
         }
+    }
+
+    #[test]
+    fn a_second_kill_does_not_excuse_a_second_report() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open_to_write(1, "file");
+        sketch.through(file, write(0, 8, 1), Reply::Done);
+        for _ in 0..2 {
+            sketch.hit(1);
+            sketch = sketch.and(0, "file", Request::Sync { data_only: false }, EIO);
+        }
+        let mut history = sketch.history();
+        history.timeline.hits.iter_mut().for_each(|hit| hit.killed = true);
+        assert_eq!(check(&history).len(), 1);
     }
 
     #[test]

@@ -78,14 +78,24 @@ fn follows_unsynced_write(call: &Call, calls: &[Call]) -> bool {
     own().any(|other| writes(other) && other.time.start <= call.time.end && !is_synced(other))
 }
 
-/// Whether a frail host had begun to write or create the call's file. A rename does not say which file it moves.
-fn follows_frail_writer(call: &Call, calls: &[Call]) -> bool {
+/// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
+/// or reported before the call. A rename does not say which file it moves, nor a failed create which it made.
+fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
+    let creates = |other: &Call| matches!(other.request, Request::Open(_, opening) if opening.create);
+    let is_nameless =
+        |other: &Call| creates(other) && matches!(other.errno(), Some(libc::EIO | libc::ESTALE));
     let is_about = |other: &Call| other.inode == call.inode || matches!(call.request, Request::Rename(..));
-    let mut earlier = calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
-    earlier.any(|other| match other.request {
-        Request::Open(_, opening) => opening.create && (is_about(other) || other.errno().is_some()),
-        _ => writes(other) && is_about(other),
-    })
+    let is_settled = |change: &Call| {
+        let between = |it: &&Call| change.time.end < it.time.start && it.time.end < call.time.start;
+        calls.iter().filter(between).filter(|it| it.inode == change.inode).any(|it| {
+            let is_saved = it.is_frail && change.errno().is_none() && it.errno().is_none();
+            matches!(it.request, Request::Sync) && (!it.is_frail || is_saved)
+        })
+    };
+    let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
+    let changes = || earlier().filter(|it| is_about(it) && (creates(it) || it.request.changes_contents()));
+    earlier().any(is_nameless)
+        || changes().any(|it| creates(it) || writes(it)) && changes().any(|it| !is_settled(it))
 }
 
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
@@ -144,14 +154,14 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
     };
     match (&call.request, errno) {
         (Request::Sync | Request::Rename(..) | Request::Link(_), libc::EIO)
-            if follows_frail_writer(call, calls) =>
+            if may_report_a_loss(call, calls) =>
         {
             true
         }
         (Request::Read(_), libc::EIO) if call.may_crash => follows_unsynced_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
-        (request, libc::EINTR) => call.may_expire() && request.changes_contents(),
+        (_, libc::EINTR) => call.was_killed,
         (Request::Open(_, opening), libc::ENOENT) => !opening.create,
         (Request::Open(_, opening), libc::EEXIST) => opening.exclusive,
         (Request::Find(_) | Request::Unlink(_) | Request::Rename(..) | Request::Link(_), libc::ENOENT) => {

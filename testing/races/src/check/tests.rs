@@ -8,7 +8,17 @@ const SMALL: Geometry = Geometry { origin: 0, cell_bytes: 8 };
 fn call(thread: usize, time: Range<u64>, request: Request, answer: Answer) -> Call {
     let time = Duration::from_millis(time.start)..Duration::from_millis(time.end);
     let host = String::new();
-    Call { host, is_frail: false, may_crash: false, thread, inode: Some(7), request, answer, time }
+    Call {
+        host,
+        is_frail: false,
+        may_crash: false,
+        was_killed: false,
+        thread,
+        inode: Some(7),
+        request,
+        answer,
+        time,
+    }
 }
 
 fn write(thread: usize, time: Range<u64>, at: usize, cells: Range<Cell>) -> Call {
@@ -66,6 +76,16 @@ fn another_hosts_sync_covers_a_frail_hosts_write_or_fails() {
 }
 
 #[test]
+fn another_host_reports_only_unsynced_writes_and_only_once() {
+    let (frail, lost) = (|call| Call { is_frail: true, ..call }, || Answer::Failed(libc::EIO));
+    let sync = |thread, time, answer| call(thread, time, Request::Sync, answer);
+    let after = |first| is_explained(SMALL, &[frail(write(0, 0..1, 0, 1..3)), first, sync(1, 4..5, lost())]);
+    assert!(after(sync(2, 2..5, lost())) && after(frail(sync(0, 2..3, lost()))));
+    assert!(!after(sync(2, 2..3, lost())) && !after(sync(2, 2..3, Answer::Done)));
+    assert!(!after(frail(sync(0, 2..3, Answer::Done))));
+}
+
+#[test]
 fn a_change_under_a_lost_lock_may_not_follow_the_next_holders() {
     let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
     let lock = |thread, time| call(thread, time, Request::Lock(LockKind::Write), Answer::Done);
@@ -86,7 +106,7 @@ fn a_change_under_a_lost_lock_may_not_follow_the_next_holders() {
 fn a_killed_change_takes_effect_during_its_call_and_never_after_eintr() {
     let history = |errno, first, second| {
         let killed = Call { is_frail: true, answer: Answer::Failed(errno), ..write(0, 0..1, 0, 1..2) };
-        [killed, read(2..3, first), read(4..5, second)]
+        [Call { was_killed: true, ..killed }, read(2..3, first), read(4..5, second)]
     };
     assert!(
         is_explained(SMALL, &history(libc::EIO, &[1], &[1]))
@@ -94,6 +114,8 @@ fn a_killed_change_takes_effect_during_its_call_and_never_after_eintr() {
     );
     assert!(!is_explained(SMALL, &history(libc::EIO, &[], &[1])));
     assert!(!is_explained(SMALL, &history(libc::EINTR, &[1], &[1])));
+    let [killed, ..] = history(libc::EINTR, &[], &[]);
+    assert!(!is_explained(SMALL, &[Call { was_killed: false, ..killed }]));
 }
 
 #[test]
