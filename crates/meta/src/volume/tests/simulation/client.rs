@@ -434,6 +434,17 @@ impl Client {
         self.release(inode, names || forget, mode || forget, forget, false);
     }
 
+    /// Its session, unless the lease has run out.
+    pub fn live_session(&self, now: Moment) -> Option<ClientId> {
+        (now < self.valid_until).then_some(self.id)
+    }
+
+    /// The files in which it has appends that are not durable.
+    pub fn appending_to(&self) -> impl Iterator<Item = InodeId> {
+        let asked = self.calls.values().filter_map(|call| self.record_of(call)).map(|record| record.0);
+        asked.chain(self.kept.keys().map(|key| key.0))
+    }
+
     fn release(&mut self, inode: InodeId, names: bool, mode: bool, forget: bool, abandon: bool) {
         let known = self.known.get_mut(&inode).unwrap();
         known.names.take_if(|_| names);
@@ -716,7 +727,7 @@ impl Client {
             (Operation::CreateSnapshot { name, .. }, Err(Error::SnapshotTimedOut)) => {
                 self.snapshots.retain(|other| other.as_bytes() != name);
             }
-            // A writer of the file has been lost.
+            // `World::check_dropped_writes` checks that a writer of the file has been lost.
             (Operation::Rename { .. } | Operation::Link { .. }, Err(Error::DroppedWrites)) => {}
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }

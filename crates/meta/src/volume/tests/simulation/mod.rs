@@ -11,6 +11,8 @@ mod closes;
 mod direct_appends;
 mod directory;
 
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -69,6 +71,8 @@ struct World {
     chains: Chains,
     clients: Vec<Client>,
     frozen_until: Vec<catena_types::Moment>,
+    /// The files of which a writer has lost its lease, restarted or given up. Only these may have dropped writes.
+    with_lost_writers: BTreeSet<InodeId>,
     faulty: bool,
     extra: Extra,
     images: Images,
@@ -94,6 +98,7 @@ impl World {
             tickets: 0,
             events: Vec::new(),
             chains: Chains::default(),
+            with_lost_writers: BTreeSet::new(),
             faulty: true,
             extra,
             images: Images::default(),
@@ -143,6 +148,23 @@ impl World {
             client.step += 1;
         }
         self.check();
+        self.check_dropped_writes();
+    }
+
+    fn check_dropped_writes(&mut self) {
+        let silent = self.clients.iter().filter(|client| client.live_session(self.now.moment).is_none());
+        self.with_lost_writers.extend(silent.flat_map(Client::appending_to));
+        for &(inode, writer) in self.volume.tree.writers.iter().chain(&self.standby.tree().writers) {
+            if !self.clients.iter().any(|client| client.live_session(self.now.moment) == Some(writer)) {
+                self.with_lost_writers.insert(inode);
+            }
+        }
+        for (inode, state) in self.volume.tree.sync_states.iter().chain(&self.volume.unstored_sync_states) {
+            assert!(
+                state.dropped.is_none() || self.with_lost_writers.contains(inode),
+                "{inode} lost no writer"
+            );
+        }
     }
 
     fn is_awake(&self, client: usize) -> bool {
@@ -224,6 +246,9 @@ impl World {
         if self.extra == Extra::Snapshots {
             self.volume.raise_format_level(FormatLevel::NEWEST);
         }
+        if let Request::Call(call) = &request {
+            self.with_lost_writers.extend(call.releases.iter().filter(|it| it.abandon).map(|it| it.inode));
+        }
         self.tickets += 1;
         self.asked.insert(Ticket(self.tickets), client.map(|client| (client, request.clone())));
         self.volume.request(Ticket(self.tickets), request, self.now);
@@ -257,6 +282,7 @@ impl World {
 
     /// What the dead process had sent may still arrive, but its answers reach nobody.
     fn restart(&mut self, dead: usize) {
+        self.with_lost_writers.extend(self.clients[dead].appending_to());
         self.clients[dead].restart();
         self.frozen_until[dead] = self.now.moment;
         self.asked.values_mut().for_each(|caller| _ = caller.take_if(|(client, _)| *client == dead));
