@@ -13,7 +13,8 @@ write [no longer makes a corrupt block part of the newest version](write-into-un
 
 **Cost.** A new field in the copy's message. Both servers must run this release.
 
-**Test.** `test_a_joiner_keeps_its_own_copy_of_a_block_that_every_member_has_lost` and
-`test_a_corrupt_copy_with_the_newest_version_neither_spreads_nor_blocks_the_chain` in
+**Test.** `test_a_joiner_keeps_its_own_copy_of_a_block_that_every_member_has_lost`,
+`test_a_corrupt_copy_with_the_newest_version_neither_spreads_nor_blocks_the_chain` and
+`test_an_unreadable_copy_with_the_newest_version_does_not_spread` in
 `testing/regressions/test_corrupt_blocks.py`, and `a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has` in
 `crates/chunks/src/tests/damage.rs`.

@@ -89,12 +89,9 @@ def test_one_command_brings_the_chains_back_if_a_drive_hangs_after_a_power_cut(l
     lab.each("start", *lab.servers())
 
     read = in_thread(lambda: {read_file(lab.path(1, "corpus"), offset, 3) for offset in chunks})
-    for command in (["trust", "--drives-are-current"], ["forget", hung]):
-        if not read.has_ended(15):
-            lab.admin(*command, check=False)
-    expect(
-        read.outcome(20) == {b"old"}, f"after trust and forget, reading an old file gives {read.outcome(0)!r}"
-    )
+    if not read.has_ended(15):
+        lab.admin("trust", "--drives-are-current", check=False)
+    expect(read.outcome(35) == {b"old"}, f"after trust, reading an old file gives {read.outcome(0)!r}")
 
 
 def test_chains_do_not_wait_for_a_drive_whose_index_a_power_cut_has_damaged(lab):

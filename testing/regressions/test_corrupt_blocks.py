@@ -107,6 +107,23 @@ def test_a_corrupt_copy_with_the_newest_version_neither_spreads_nor_blocks_the_c
     expect_only_copy_is_whole(lab, data, middle)
 
 
+def test_an_unreadable_copy_with_the_newest_version_does_not_spread(lab):
+    data, members = store(lab)
+    head, middle, tail = members
+    lab.do(
+        "drive-fault", head, "unreadable", "--offset", lab.find_on_drive(head, data[:64]), "--length", CHUNK
+    )
+    call = interrupt_overwrite(lab, data, 5 * BLOCK, members)
+    lab.each("start", head, middle)
+    eventually(lambda: len(lab.members("file")) == 2, 10)
+    lab.each("start", tail)
+    expect(call.outcome(90) is None, "the interrupted write did not succeed")
+    lab.each("wipe", head)
+    lab.each("start", head)
+    expect(lab.becomes_healthy(), "the chain stays short of copies")
+    expect_contents(lab, data)
+
+
 def test_a_joiner_keeps_its_own_copy_of_a_block_that_every_member_has_lost(lab):
     data, (head, middle, tail) = store(lab)
     lab.kill(tail)
