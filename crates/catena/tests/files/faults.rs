@@ -81,7 +81,6 @@ fn a_cached_file_is_found_opened_and_read_without_meta_and_an_owner_outlasts_a_r
     assert_eq!(load(&reader, "owned"), b"before, during");
 }
 
-/// Meta may give the file to another host as soon as the lease is over, and could not tell this one.
 #[test]
 fn a_write_waits_for_a_drop_of_pages_that_takes_longer_than_a_lease() {
     let cluster = Cluster::up();
@@ -98,6 +97,7 @@ fn a_write_waits_for_a_drop_of_pages_that_takes_longer_than_a_lease() {
     assert!(dropped.try_recv().is_ok(), "the write returned while the pages were stale");
 }
 
+/// Meta may give the file to another host as soon as the lease is over, and could not tell this one.
 #[test]
 fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     let cluster = Cluster::up();
