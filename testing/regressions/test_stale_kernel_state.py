@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import signal
 import socket
 import time
@@ -72,6 +73,43 @@ def test_cached_pages_show_another_hosts_synced_write(lab, call):
         os.fsync(theirs)
         found = look()[0]
         expect(found == value, f"{call} gives {found} after another host synced {value}")
+
+
+@pytest.mark.parametrize(
+    "caller, pages",
+    [
+        ("visible", 1),
+        ("visible", 16),
+        ("hidden", 3),
+        pytest.param("hidden", 1, marks=known_issue("read-ahead-blocks-a-drop-of-pages", sometimes=True)),
+    ],
+)
+def test_read_ahead_does_not_block_a_drop_of_pages(lab, caller, pages):
+    lab.up(hidden_callers=caller == "hidden")
+    here, there = lab.paths("file")
+    size, advised, written = 1024 * MIB, [], []
+    write_file(there, b"0", size - 1)
+    mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
+
+    def prefetch():
+        """As a data loader does, for batches of more records than the kernel has room for requests."""
+        while len(written) < 5:
+            offsets = [random.randrange(size // PAGE - pages) * PAGE for _ in range(4000)]
+            for offset in offsets:
+                checked(libc.madvise(mapping.address + offset, pages * PAGE, mmap.MADV_WILLNEED))
+                advised.append(offset)
+            mapping.try_load(offsets[-1], 1)
+
+    def write():
+        for digit in b"12345":
+            wanted = len(advised) + 2000
+            eventually(lambda wanted=wanted: len(advised) > wanted)
+            write_file(there, bytes([digit]), size - 1)
+            written.append(digit)
+
+    calls = [in_thread(prefetch), in_thread(write)]
+    expect(all(call.outcome(45) is None for call in calls), f"calls hang after {len(written)} writes")
+    assert mapping.try_load(size - 1, 1) == b"5"
 
 
 @pytest.mark.parametrize(

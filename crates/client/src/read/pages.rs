@@ -219,6 +219,8 @@ impl Core {
     /// Returns once pages may be read.
     fn lease_for_pages(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         let invalidator = &self.inodes.invalidator;
+        // The drop may be waiting for a request that the kernel can send only after this read.
+        let drop_awaited_until = Moment::now() + MAX_DROP_TIME;
         let is_closed = |state: &State| state.pages.closes_at.is_some_and(|at| Moment::now() >= at);
         loop {
             inode.wait_while(state, is_closed)?;
@@ -226,7 +228,7 @@ impl Core {
             let want = state.want_for_pages();
             if self.refuses_pages.load(SeqCst) {
                 return Err(Error::stopped());
-            } else if invalidator.is_dropping(inode.id) {
+            } else if invalidator.is_dropping(inode.id) && Moment::now() < drop_awaited_until {
                 Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
             } else if state.is_mode_ending() {
                 inode.wait_while(state, State::is_mode_ending)?;

@@ -99,7 +99,7 @@ impl Adapter {
     ) -> Result<Answer> {
         let (buffers, thread) = (&self.files.read_buffers, header.pid);
         let arrived_at = buffers.clock();
-        let filled = self.read(node, request, call, memory)?;
+        let filled = self.read(node, header, request, call, memory)?;
         if request.transfer_flags & abi::READ_LOCKOWNER == 0 || caller::is_in_other_namespace(thread) {
             return Ok(Answer::Read { filled, _permit: None });
         }
@@ -109,8 +109,16 @@ impl Adapter {
         Ok(Answer::Read { filled, _permit: permit.map_err(|BufferDropped| Errno::INTR)? })
     }
 
-    fn read(&self, node: u64, request: TransferIn, call: &mut Call, memory: &Memory) -> Result<ReadData> {
+    fn read(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: TransferIn,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<ReadData> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
+        let interrupt = call.interrupt.clone();
         let mut read = |read_kind| {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
             memory.read(length, call, fill)
@@ -132,7 +140,8 @@ impl Adapter {
         let mut lease = self.client.page_lease(handle).errno()?;
         let filled = loop {
             let filled = self.files.read_pages(inode, node, bytes.clone(), || {
-                let size = lease.acquire().errno()?;
+                let acquire = || lease.acquire().errno();
+                let size = self.lease_waits.run(header, bytes.clone(), interrupt.clone(), acquire)?;
                 // Past the end, the remembered size is too large. Preparing would make the kernel ignore the short answer
                 // that corrects it, and keep pages of zeros.
                 if request.offset < size {
@@ -308,7 +317,7 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            let step = self.read(node, piece, call, memory).and_then(|filled| {
+            let step = self.read(node, header, piece, call, memory).and_then(|filled| {
                 let buffer = &filled.joined();
                 let write =
                     || self.client.write(Handle(request.target), request.target_offset + copied, buffer);

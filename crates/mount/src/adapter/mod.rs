@@ -40,6 +40,7 @@ use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
+use crate::kernel::lease_waits::LeaseWaits;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::read_buffers::ReplyPermit;
 use crate::kernel::records::Records;
@@ -63,6 +64,7 @@ pub struct Adapter {
     permits: Permits,
     inspections: Inspections,
     last_directories: LastDirectories,
+    lease_waits: LeaseWaits,
     lock_waiters: AtomicUsize,
     records: Records,
     growth: Arc<Growth>,
@@ -117,6 +119,7 @@ impl Adapter {
             permits: Permits::default(),
             inspections: Inspections::default(),
             last_directories: LastDirectories::default(),
+            lease_waits: LeaseWaits::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };
