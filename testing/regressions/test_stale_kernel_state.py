@@ -75,6 +75,20 @@ def test_cached_pages_show_another_hosts_synced_write(lab, call):
         expect(found == value, f"{call} gives {found} after another host synced {value}")
 
 
+def test_a_mapping_that_was_only_read_works_again_after_a_partition(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    descriptor = os.open(here, os.O_RDWR)  # As numpy.memmap does.
+    mapping = Mapping(descriptor, 3)
+    assert mapping.load(0, 3) == b"old"
+    lab.do("cut", "mount-0")
+    write_file(there, b"new", 0)
+    lab.do("heal", "mount-0")
+    found = [attempt(mapping.try_load, 0, 3), attempt(os.pread, descriptor, 3, 0)]
+    expect(found == [b"new"] * 2, f"a load and a read give {found}")
+
+
 @pytest.mark.parametrize(
     "caller, pages",
     [

@@ -217,7 +217,9 @@ impl Core {
     /// Drops every lease on the inode, because meta has revoked them. `with_locks` says that the locks are lost too.
     fn revoke_leases(&self, inode: &Inode, with_locks: bool) {
         let mut state = inode.state.lock();
-        if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
+        let has_only_read =
+            state.write_backs.is_empty() && state.owner.as_ref().is_some_and(|owner| owner.has_only_read());
+        if (state.mode.epoch().is_some() && !has_only_read) || (with_locks && state.locks.holds_any()) {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.errors.lose();
         }

@@ -72,6 +72,11 @@ impl Owner {
         self.unsynced_since.is_some()
     }
 
+    /// Whether the file was acquired for its [pages](crate::read::pages), and nothing has been written since.
+    pub fn has_only_read(&self) -> bool {
+        self.changes == 0 && self.seals == 0 && self.may_buffer_since.is_none()
+    }
+
     /// Whether meta has yet to be told that every write is durable.
     pub fn needs_commit(&self) -> bool {
         self.has_changes() || self.may_buffer_since.is_some()
