@@ -14,7 +14,9 @@ a path by its two permission checks, of the directory and then of its old parent
 Two things remain. `getcwd` sends no request, so it gives the old path until this host uses the old or the new name. And threads outside the mount's PID
 namespace all have the ID 0, so their requests cannot be paired, and **their `..` still leads to the old parent**.
 
-**Cost.** A path through `..` looks up the directory's name, which is usually cached.
+**Cost.** A path through `..` looks up the directory's name, which is usually cached. A rename from the moved directory to its old parent makes the same two
+checks, so it too fails with `ESTALE` until the new path has been used.
 
 **Test.** `test_a_working_directory_follows_another_hosts_move` and `test_dot_dot_fails_until_a_moved_directorys_new_path_is_used` in
-`testing/regressions/test_stale_kernel_state.py`, and for what remains `test_a_moved_working_directory_never_shows_its_old_place`.
+`testing/regressions/test_stale_kernel_state.py`, and for what remains `test_a_moved_working_directory_never_shows_its_old_place` and
+`test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent`.

@@ -226,6 +226,29 @@ def test_dot_dot_fails_until_a_moved_directorys_new_path_is_used(lab):
         call(old_parent)
 
 
+def test_the_descriptor_of_a_moved_directorys_old_parent_still_works(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
+    old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
+
+    def use():
+        for call in (lambda parent: os.setxattr(parent, "user.state", b"done"), os.fchdir):
+            os.stat(".")
+            call(old_parent)
+
+    outcome = attempt(use)
+    expect(outcome is None, f"a call that follows no path gives {outcome}")
+
+
+@known_issue("dot-dot-leads-to-the-old-parent")
+def test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
+    write_file("result", b"done")
+    outcome = attempt(os.rename, "result", lab.path(0, "running/result"))
+    expect(outcome is None, f"the rename gives {outcome}")
+
+
 def test_dot_dot_works_after_a_rename_in_one_parent_and_after_a_removal(lab):
     lab.up()
     lab.path(1, "parent/job").mkdir(parents=True)

@@ -49,7 +49,7 @@ impl Adapter {
             return Ok(());
         };
         let is_stale = self.has_left(child, InodeId(header.node))?
-            && self.system_call(header) != Some(SystemCall::StatOfDescriptor);
+            && self.system_call(header) != Some(SystemCall::OnDescriptor);
         if is_stale { Err(Errno::STALE) } else { Ok(()) }
     }
 

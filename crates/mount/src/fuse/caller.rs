@@ -114,8 +114,8 @@ pub enum SystemCall {
         descriptor: u32,
     },
     Rename,
-    /// `fstat`, in any of its forms.
-    StatOfDescriptor,
+    /// A call that checks an inode's attributes and follows no path, such as `fstat` or `fchdir`.
+    OnDescriptor,
     Other,
 }
 
@@ -194,11 +194,13 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_rename | libc::SYS_renameat, _) => SystemCall::Rename,
         #[cfg(target_arch = "aarch64")]
         (libc::SYS_renameat, _) => SystemCall::Rename,
-        (libc::SYS_fstat, _) => SystemCall::StatOfDescriptor,
+        (libc::SYS_fstat | libc::SYS_fchdir | libc::SYS_fchmod | libc::SYS_fchown, _)
+        | (libc::SYS_fgetxattr | libc::SYS_fsetxattr | libc::SYS_fremovexattr, _)
+        | (libc::SYS_utimensat, &[_, 0, ..]) => SystemCall::OnDescriptor,
         (libc::SYS_newfstatat, &[_, _, _, flags, ..]) | (libc::SYS_statx, &[_, _, flags, ..])
             if flags as i32 & libc::AT_EMPTY_PATH != 0 =>
         {
-            SystemCall::StatOfDescriptor
+            SystemCall::OnDescriptor
         }
         _ => SystemCall::Other,
     })
