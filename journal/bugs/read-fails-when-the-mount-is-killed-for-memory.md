@@ -13,7 +13,9 @@ buffers would prevent that, but needs a privilege that a mount may lack, and wou
 
 **Cost.** One more copy of each reply that is not file data. A mount's cache counts as shared memory, has huge pages only from Linux 6.1, and is freed only when
 the killed process exits. The process reserves 8 TiB of addresses; where that is refused, it warns and works as before. The processor time of reads and
-writes did not change by more than the noise of a busy machine, about 25%.
+writes did not change by more than the noise of a busy machine, about 25%. Nor did that of `stat`. In six alternating runs of 15,000 calls, the serving process used
+103, 138, 179, 191, 181 and 181 µs for each with the shared mapping, and 101, 143, 195, 205, 197 and 164 µs without it. That was one test build on an overloaded
+machine, with the mapping refused by a limit on addresses. An earlier rise of 35 to 110% is as large as the spread between these runs, and did not repeat.
 
 **Test.** None for swap, which a test cannot turn on without changing the whole machine. For the kill,
 `test_reads_are_served_again_after_a_kill_for_memory` in `testing/regressions/test_mount_recovery.py`.
