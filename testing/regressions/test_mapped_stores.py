@@ -210,6 +210,21 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     expect(outcomes == [None] * 5, f"the writer and the mappings end with {outcomes}")
 
 
+@known_issue("read-after-munmap-misses-stores", sometimes=True)
+def test_another_host_sees_the_stores_after_munmap(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, bytes(PAGE))
+    descriptor, reader = opened(here), os.open(there, os.O_RDONLY)
+    for number in range(1, 21):
+        mapping = Mapping(descriptor, PAGE)
+        mapping.store(0, bytes([number]))
+        os.ftruncate(descriptor, PAGE - number)
+        mapping.unmap()
+        found = os.pread(reader, 1, 0)[0]
+        expect(found == number, f"another host reads {found} after {number} was stored")
+
+
 def test_a_host_with_modified_pages_can_truncate_the_file(lab):
     lab.up()
     ours, mapping, theirs = mapped_by_one_host(lab, "new")
