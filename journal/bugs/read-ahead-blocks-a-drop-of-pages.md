@@ -8,7 +8,7 @@ faults never returned, and its pages stayed stale. This came with [the lease for
 **Cause.** Page reads wait for a drop, and they filled the kernel's queue of background requests. The kernel then locked a page whose read it could not
 send, and the drop waited for that page.
 
-**Fix.** Once 128 page reads wait for a lease, those that are sure to be read-ahead fail. The kernel reads such a page again when it is needed. And no page
+**Fix.** Once 128 page reads wait for a lease or for their turn, those that are sure to be read-ahead fail. The kernel reads such a page again when it is needed. And no page
 read waits for a drop for longer than 60 s after the lease has gone back.
 
 **What remains.** A hidden caller's read of one page, or of an aligned power of two of pages, may be a page fault's own, which must not fail. If 1,536 of

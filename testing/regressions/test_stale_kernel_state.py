@@ -94,6 +94,7 @@ def test_a_mapping_that_was_only_read_works_again_after_a_partition(lab):
     [
         ("visible", 1),
         ("visible", 16),
+        ("visible, after a rename", 16),
         ("hidden", 3),
         pytest.param("hidden", 1, marks=known_issue("read-ahead-blocks-a-drop-of-pages", sometimes=True)),
     ],
@@ -104,6 +105,10 @@ def test_read_ahead_does_not_block_a_drop_of_pages(lab, caller, pages):
     size, advised, written = 1024 * MIB, [], []
     write_file(there, b"0", size - 1)
     mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
+    if "rename" in caller:  # The kernel then has the file's pages under two nodes.
+        renamed = lab.paths("renamed")
+        os.rename(there, there := renamed[1])
+        Mapping(os.open(renamed[0], os.O_RDONLY), PAGE, writable=False).load(0, 1)
 
     def prefetch():
         """As a data loader does, for batches of more records than the kernel has room for requests."""

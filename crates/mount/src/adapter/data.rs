@@ -139,9 +139,10 @@ impl Adapter {
         self.windows.note_page_read(node, bytes.clone());
         let mut lease = self.client.page_lease(handle).errno()?;
         let filled = loop {
-            let filled = self.files.read_pages(inode, node, bytes.clone(), || {
-                let acquire = || lease.acquire().errno();
-                let size = self.lease_waits.run(header, bytes.clone(), interrupt.clone(), acquire)?;
+            let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
+            let filled = self.files.read_pages(inode, node, bytes.clone(), &interrupt, || {
+                let size = lease.acquire().errno()?;
+                drop(wait.take());
                 // Past the end, the remembered size is too large. Preparing would make the kernel ignore the short answer
                 // that corrects it, and keep pages of zeros.
                 if request.offset < size {

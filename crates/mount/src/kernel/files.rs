@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use catena_client::{Attributes, InodeId, WriteKind};
+use catena_client::{Attributes, InodeId, Interrupt, WriteKind};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
@@ -253,8 +253,9 @@ impl Files {
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        mut read: impl FnMut() -> T,
-    ) -> T {
+        interrupt: &Interrupt,
+        mut read: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
         if let Some(file) = self.table.lock().get_mut(&node).filter(|file| !file.state().has_pages) {
             file.change(node, &self.records, |file| file.has_pages = true);
         }
@@ -265,7 +266,7 @@ impl Files {
                 return outcome;
             }
         }
-        self.page_reads.serve_in_turn(inode, node, bytes.clone(), || {
+        self.page_reads.serve_in_turn(inode, node, bytes.clone(), interrupt, || {
             for alias in self.aliases_with_pages(inode, node) {
                 self.page_reads.drop_other_pages(&self.device, alias, &bytes);
             }

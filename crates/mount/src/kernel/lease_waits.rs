@@ -32,24 +32,27 @@ struct Waiting {
     interrupt: Interrupt,
 }
 
+/// Lists a read as waiting, until it is dropped.
+pub struct LeaseWait<'waits> {
+    waits: &'waits LeaseWaits,
+    request: u64,
+}
+
 impl LeaseWaits {
-    /// Runs `acquire` for a request to read `bytes`. It must end if `interrupt` is raised.
-    pub fn run<T>(
-        &self,
-        header: InHeader,
-        bytes: Range<u64>,
-        interrupt: Interrupt,
-        acquire: impl FnOnce() -> T,
-    ) -> T {
+    /// For a request to read `bytes`. The wait must end if `interrupt` is raised.
+    pub fn begin(&self, header: InHeader, bytes: Range<u64>, interrupt: Interrupt) -> LeaseWait<'_> {
         let mut waiting = self.0.lock();
         if waiting.len() >= MAX_WAITING {
             end_read_ahead(&mut waiting);
         }
         waiting.insert(header.unique, Waiting { thread: header.pid, bytes, interrupt });
-        drop(waiting);
-        let outcome = acquire();
-        self.0.lock().remove(&header.unique);
-        outcome
+        LeaseWait { waits: self, request: header.unique }
+    }
+}
+
+impl Drop for LeaseWait<'_> {
+    fn drop(&mut self) {
+        self.waits.0.lock().remove(&self.request);
     }
 }
 

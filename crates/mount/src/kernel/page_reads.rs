@@ -15,13 +15,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
-use catena_client::InodeId;
+use catena_client::{InodeId, Interrupt};
 use parking_lot::{Condvar, Mutex};
+use rustix::io::{Errno, Result};
 
 use crate::fuse::Device;
 
 /// How often a drop that has not finished looks for a read that may have stopped it.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
 /// A change can itself wait for a page, when it raises the remembered size. So neither side waits for longer than this.
 const MAX_TURN_WAIT: Duration = Duration::from_secs(2);
 
@@ -96,16 +98,28 @@ impl PageReads {
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        read: impl FnOnce() -> T,
-    ) -> T {
+        interrupt: &Interrupt,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let mut has_turn = false;
         let outcome = self.serve(inode, node, bytes, || {
-            self.turn_ended.wait_while(&mut self.turns.lock(), |turns| !turns.insert(inode));
+            let mut turns = self.turns.lock();
+            while !turns.insert(inode) {
+                if interrupt.is_raised() {
+                    return Err(Errno::INTR);
+                }
+                self.turn_ended.wait_for(&mut turns, INTERRUPT_INTERVAL);
+            }
+            drop(turns);
+            has_turn = true;
             // The thread for which the last page was read gets to use it.
             std::thread::sleep(POLL_INTERVAL / 4);
             read()
         });
-        self.turns.lock().remove(&inode);
-        self.turn_ended.notify_all();
+        if has_turn {
+            self.turns.lock().remove(&inode);
+            self.turn_ended.notify_all();
+        }
         outcome
     }
 
