@@ -75,6 +75,18 @@ def test_cached_pages_show_another_hosts_synced_write(lab, call):
         expect(found == value, f"{call} gives {found} after another host synced {value}")
 
 
+def test_a_mapping_can_be_read_while_the_drives_are_full(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"o" * MIB)
+    lab.catena("snapshot", "create", there.parent, "old")
+    for server in lab.servers():
+        lab.do("drive-fault", server, "full")
+    os.truncate(there, MIB - 5)  # The next writer needs a copy of the last chunk.
+    found = attempt(Mapping(os.open(here, os.O_RDWR), PAGE).try_load, 0, 3)
+    expect(found == b"ooo", f"a load gives {found}")
+
+
 def test_a_mapping_that_was_only_read_works_again_after_a_partition(lab):
     lab.up()
     here, there = lab.paths("file")

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{LeaseMode, Timestamp, Want};
+use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -30,6 +31,8 @@ use crate::{Client, Error, Handle, Result, interrupt};
 
 /// A file that is open for writing, and has changed within this time, is expected to be stored to.
 const RECENTLY_MODIFIED_SECONDS: u64 = 30;
+/// Once ownership has been refused, pages are read without it for this long. Each request ends other hosts' leases.
+const OWNERSHIP_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// How long page reads may still begin once their lease is wanted. A handover for each page would cost a hundred times
 /// the page.
 const TURN: Duration = Duration::from_millis(25);
@@ -58,6 +61,8 @@ pub(crate) struct Pages {
     /// The threads that are giving up the lease mode, and the time from which they admit no more page reads.
     leavers: u32,
     closes_at: Option<Moment>,
+    /// Until then ownership is not asked for.
+    unowned_until: Moment,
     /// The calls in progress that change the file's size.
     pub truncates: u32,
 }
@@ -178,7 +183,10 @@ impl State {
         let age = Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds);
         if self.is_immutable {
             Want::Read
-        } else if self.writable_opens > 0 && age < RECENTLY_MODIFIED_SECONDS {
+        } else if self.writable_opens > 0
+            && age < RECENTLY_MODIFIED_SECONDS
+            && Moment::now() >= self.pages.unowned_until
+        {
             Want::Map
         } else {
             Want::Cache
@@ -233,7 +241,13 @@ impl Core {
             } else if state.is_mode_ending() {
                 inode.wait_while(state, State::is_mode_ending)?;
             } else if !state.allows(want) {
-                self.ask_for_lease(inode, state, want)?;
+                match self.ask_for_lease(inode, state, want) {
+                    // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
+                    Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {
+                        state.pages.unowned_until = Moment::now() + OWNERSHIP_RETRY_PAUSE
+                    }
+                    outcome => outcome?,
+                }
                 self.leave_unwanted_sharing(inode, state)?;
             } else if !inode.session.allows_pages() {
                 inode.wait_while(state, |_| !inode.session.allows_pages())?;
@@ -295,6 +309,10 @@ impl Core {
         }
         Ok(())
     }
+}
+
+fn is_for_lack_of_room(error: &Error) -> bool {
+    error.is_errno(Errno::NOSPC) || error.is_errno(Errno::DQUOT)
 }
 
 /// Lets a stream of page reads go on for a turn, so that a program that uses a mapping makes progress however often
