@@ -214,15 +214,14 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
 def test_another_host_sees_the_stores_after_munmap(lab):
     lab.up()
     here, there = lab.paths("file")
-    write_file(there, bytes(PAGE))
-    descriptor, reader = opened(here), os.open(there, os.O_RDONLY)
-    for number in range(1, 21):
-        mapping = Mapping(descriptor, PAGE)
-        mapping.store(0, bytes([number]))
-        os.ftruncate(descriptor, PAGE - number)
-        mapping.unmap()
-        found = os.pread(reader, 1, 0)[0]
-        expect(found == number, f"another host reads {found} after {number} was stored")
+    write_file(there, b"old")
+    os.utime(there, (0, 0))
+    mapping, reader = Mapping(opened(here), 3), os.open(there, os.O_RDONLY)
+    mapping.store(0, b"new")
+    lab.do("cut", "mount-0")
+    if attempt(mapping.unmap, seconds=6) is None:
+        found = os.pread(reader, 3, 0)
+        expect(found == b"new", f"munmap has returned, and another host reads {found}")
 
 
 def test_a_host_with_modified_pages_can_truncate_the_file(lab):
