@@ -1,6 +1,7 @@
 """A store to a mapping is in the file once it has been synced, or else the sync fails."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import signal
@@ -208,6 +209,20 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     calls = [in_process(write)] + [in_process(scan, start * PAGE) for start in range(4)]
     outcomes = [call.outcome(40) for call in calls]
     expect(outcomes == [None] * 5, f"the writer and the mappings end with {outcomes}")
+
+
+def test_an_msync_that_sigterm_cuts_short_does_not_give_eintr(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), b"old")
+    mapping = Mapping(opened(lab.path(0, "file")), 3)
+    mapping.store(0, b"mid")
+    mapping.sync()
+    mapping.store(0, b"new")
+    lab.each("pause", *lab.servers())
+    sync = in_thread(mapping.sync).settle()
+    os.kill(lab.supervisor("mount-0"), signal.SIGTERM)
+    outcome = sync.outcome()
+    expect(getattr(outcome, "errno", None) != errno.EINTR, "msync gives EINTR, though its stores are kept")
 
 
 @known_issue("read-after-munmap-misses-stores", sometimes=True)

@@ -146,7 +146,7 @@ impl Client {
             state.write_backs.answered = state.write_backs.answered.max(number);
             state.mark_unsynced()?;
         }
-        waited.and_then(|()| file.check_writes(state))
+        waited.map_err(Error::after_partial_change).and_then(|()| file.check_writes(state))
     }
 }
 
