@@ -13,7 +13,8 @@ read waits for a drop for longer than 60 s after the lease has gone back.
 
 **What remains.** A hidden caller's read of one page, or of an aligned power of two of pages, may be a page fault's own, which must not fail. If 1,536 of
 those wait, the other host's write takes 60 s, the mapping is stale for up to 60 s more, and the mount's page faults wait for both. The number is 256 on a
-mount whose supervisor is of the last release.
+mount whose supervisor is of the last release. And a thread that asks for read-ahead without pause, and never uses a page, holds the drop up until it stops.
+The other host's write waits for it, for 60 s at most, after which the mapping can be stale.
 
 **Cost.** Pages whose read-ahead failed are read one at a time, unless they are dropped first.
 
