@@ -12,7 +12,6 @@ has dropped writes, and those calls fail on every host until one sync has report
 Failing in that case too would have failed the rename of every checkpoint whose writer died after syncing it. So an owner now tells meta before its first write after a commit.
 
 Meta cannot always tell, and then reports a loss: for a host that dies within 5 s of creating a file that it never wrote, and for a writer of a shared log that dies together with the meta leader.
-One loss still goes unreported on other hosts: pending appends whose writer had already given its lease back, if that writer dies together with the meta leader.
 
 **Cost.** An owner's first write after a sync, or after the host's own periodic commit, waits for one commit at meta, so it also waits while meta is out of reach. `fsync` of a shared file makes one more call,
 and waits for other hosts' buffered writes, or for their leases to end. Three new requests in protocol 8, and a new record at format level 4. At level 3 a new meta leader forgets the losses, and reports one

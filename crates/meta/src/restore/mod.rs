@@ -184,7 +184,9 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
         Default::default();
     tree.range_leases.clear();
     tree.silences.clear();
-    tree.sync_states.values_mut().for_each(|state| state.is_owner_synced = false);
+    tree.sync_states
+        .values_mut()
+        .for_each(|state| (state.is_owner_synced, state.unleased_below) = Default::default());
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.
     tree.gap_ends.clear();

@@ -140,6 +140,8 @@ pub struct SyncState {
     pub is_owner_synced: bool,
     /// When writes were last dropped, unless a sync has reported that.
     pub dropped: Option<Serial>,
+    /// Pending appends with a lower serial may be from clients that are no longer among the file's writers.
+    pub unleased_below: Serial,
 }
 
 /// An advisory lock, and the client that holds it.

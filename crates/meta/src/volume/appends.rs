@@ -169,18 +169,21 @@ impl Volume {
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: PendingAppend) {
         let PendingAppend { inode, sequence, serial, bytes, direct_length } = unwritten;
         let record = Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length };
-        let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
-            && serial >= self.tree.appending[&inode]
+        let has_place = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
+            && serial >= self.tree.appending[&inode];
+        let is_awaited = has_place
             && !self.session(client).lost_appends.contains_key(&inode)
             && record.bytes.len() <= direct_length.map_or(MAX_APPEND_BYTES, |_| 0)
             && direct_length.is_none_or(|length| (1..=MAX_DIRECT_APPEND_BYTES).contains(&length));
         let is_known = self.session(client).backlogged.contains(&sequence);
         match self.tree.outcomes.get(&(client, sequence)) {
-            Some(&Outcome::Lost(loss)) => self.lose(inode, &record, loss),
+            Some(&Outcome::Lost(loss)) => self.tell_writer_of_loss(inode, &record, loss),
             Some(_) => {}
             None if is_known => {}
             None if is_awaited => self.enqueue(inode, record),
-            None => self.lose(inode, &record, Loss::Overtaken),
+            None if has_place => self.lose(inode, &record, Loss::Overtaken),
+            // The loss was recorded when the file went on without the record, and a sync may have reported it since.
+            None => self.tell_writer_of_loss(inode, &record, Loss::Overtaken),
         }
     }
 
@@ -211,7 +214,10 @@ impl Volume {
         let is_acknowledged = matches!(waiter.operation, Operation::OrderAppend { .. })
             && !self.tree.is_end_overwritable(inode);
         let bytes = bytes.clone();
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_acknowledged, direct_length: None });
+        self.enqueue_new(
+            inode,
+            Record { client, sequence, serial, bytes, is_acknowledged, direct_length: None },
+        );
         self.backlogs.schedule(inode);
         if !is_acknowledged {
             return Err(AttemptError::Wait(inode));
@@ -231,7 +237,10 @@ impl Volume {
         self.check_none_lost(client, inode, oldest)?;
         self.admit_append(client, inode, length)?;
         let (serial, bytes, direct_length) = (self.next_record_serial(inode), Bytes::new(), Some(length));
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length });
+        self.enqueue_new(
+            inode,
+            Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length },
+        );
         Ok(Ordered { serial, durable_below: self.durable_below(inode) })
     }
 
@@ -420,6 +429,7 @@ impl Volume {
     pub(super) fn clear_appending(&mut self, inode: InodeId) {
         if self.backlogs.files.remove(&inode).is_some() {
             self.change(Change::Appending { inode, from: None });
+            self.edit_sync_state(inode, |state| state.unleased_below = Serial::default());
         }
     }
 
@@ -445,7 +455,9 @@ impl Volume {
         } else if self.sessions.is_any_unreclaimed() {
             return Err(AttemptError::Wait(inode));
         }
-        if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer)) {
+        if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer))
+            || self.may_lack_unleased_appends(inode) && self.sessions.awaits_any_join()
+        {
             self.record_dropped_writes(inode);
         }
         let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
@@ -462,6 +474,40 @@ impl Volume {
         self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| !write_epoch.owned)
             && self.sessions.get(&writer).is_some_and(|session| session.joining.is_some())
+    }
+
+    /// Whether any session that has not joined may have such records, although it is not one of the file's writers.
+    fn may_lack_unleased_appends(&self, inode: InodeId) -> bool {
+        self.backlogs[&inode].is_incomplete
+            && self.tree.appending[&inode] < self.sync_state(inode).unleased_below
+    }
+
+    /// For a session that ends without having joined.
+    pub(super) fn drop_unleased_appends(&mut self) {
+        let lacking = self.backlogs.files.keys().filter(|&&inode| self.may_lack_unleased_appends(inode));
+        Vec::from_iter(lacking.copied()).into_iter().for_each(|inode| self.record_dropped_writes(inode));
+    }
+
+    /// For a client that is not among the file's writers, or is about to leave them. A later leader must know if it may
+    /// have records in the backlog.
+    pub(super) fn record_unleased_appends(&mut self, inode: InodeId, client: ClientId) {
+        let has_records = self.sessions.get(&client).is_some_and(|session| !session.backlogged.is_empty());
+        if has_records && self.backlogs.is_pending(inode) {
+            let below = self.next_serial();
+            self.edit_sync_state(inode, |state| state.unleased_below = below);
+        }
+    }
+
+    /// As [`Self::enqueue`], for a record that is new. Its writer's lease may have ended while its call waited.
+    fn enqueue_new(&mut self, inode: InodeId, record: Record) {
+        let client = record.client;
+        self.enqueue(inode, record);
+        if !self.tree.writers.contains(&(inode, client)) {
+            self.record_unleased_appends(inode, client);
+            if self.tree.sync_states.contains_key(&inode) {
+                self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
+            }
+        }
     }
 
     fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
@@ -544,11 +590,15 @@ impl Volume {
     }
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
-        let Record { client, sequence, serial, .. } = *record;
-        self.record_outcome(client, sequence, Outcome::Lost(loss));
         if record.is_acknowledged {
             self.record_dropped_writes(inode);
         }
+        self.tell_writer_of_loss(inode, record, loss);
+    }
+
+    fn tell_writer_of_loss(&mut self, inode: InodeId, record: &Record, loss: Loss) {
+        let Record { client, sequence, serial, .. } = *record;
+        self.record_outcome(client, sequence, Outcome::Lost(loss));
         if let Some(session) = self.sessions.get_mut(&client) {
             let latest = session.lost_appends.entry(inode).or_insert(LostAppend { sequence, serial, loss });
             *latest = LostAppend {

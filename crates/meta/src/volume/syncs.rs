@@ -69,6 +69,7 @@ impl Volume {
         if abandoned && self.may_have_unsynced_writes(inode, client) || self.has_range_lease(inode, client) {
             self.record_dropped_writes(inode);
         }
+        self.record_unleased_appends(inode, client);
         self.edit_sync_state(inode, |state| state.is_owner_synced = false);
     }
 
@@ -109,7 +110,7 @@ impl Volume {
         state.copied().unwrap_or_default()
     }
 
-    fn edit_sync_state(&mut self, inode: InodeId, edit: impl FnOnce(&mut SyncState)) {
+    pub(super) fn edit_sync_state(&mut self, inode: InodeId, edit: impl FnOnce(&mut SyncState)) {
         let before = self.sync_state(inode);
         let mut state = before;
         edit(&mut state);

@@ -4,7 +4,7 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 use crate::volume::waiters::MAX_WAITING_BYTES;
 
 /// Appends one byte, and returns what its client must keep.
-fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAppend {
+pub(super) fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAppend {
     let response =
         rig.call(client, Operation::OrderAppend { inode, bytes: vec![byte].into(), oldest_pending: None });
     let Ok(Reply::Ordered(Ordered { serial, .. })) = response else { panic!("{response:?}") };
@@ -33,7 +33,7 @@ pub(super) fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingA
 }
 
 /// Finishes every job, and returns what they appended.
-fn write_all(rig: &mut Rig) -> Vec<u8> {
+pub(super) fn write_all(rig: &mut Rig) -> Vec<u8> {
     let mut bytes = Vec::new();
     rig.pass(2 * TICK);
     while let Some(job) = rig.jobs.first() {
@@ -242,7 +242,9 @@ fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_
 
 #[test]
 fn a_snapshot_waits_for_an_append_that_only_its_writer_remembers() {
-    let mut rig = Rig::with_snapshots();
+    // At later levels, an append without a lease is answered only once the store knows of it.
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel(3));
     let inode = rig.make_written("log", 10);
     order(&mut rig, B, inode, 1);
     write_all(&mut rig);

@@ -1,5 +1,6 @@
 //! What a sync learns of other clients' writes.
 
+use super::appends::{order, rejoin_with, write_all};
 use super::writing::shared_file;
 use super::*;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
@@ -57,5 +58,70 @@ fn a_report_clears_only_the_loss_that_it_saw() {
     for (serial, remains) in [(first, true), (second, false)] {
         rig.call(B, Operation::ClearDroppedWrites { inode, serial }).unwrap();
         assert_eq!(has_dropped_writes(&mut rig, inode), remains);
+    }
+}
+
+fn rig_that_stores_sync_states() -> Rig {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    rig
+}
+
+fn give_lease_back(rig: &mut Rig, client: ClientId, inode: InodeId) {
+    let serial = Serial(u64::MAX);
+    rig.release(client, Release { inode, serial, names: false, mode: true, forget: false, abandon: false });
+    rig.settle();
+}
+
+fn lose_with_the_leader(rig: &mut Rig) {
+    rig.fail_over();
+    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    expire(rig, A);
+}
+
+#[test]
+fn appends_that_outlast_their_writers_lease_count_as_dropped_until_they_are_written() {
+    for (leaves_first, is_written) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = rig_that_stores_sync_states();
+        let (inode, _) = shared_file(&mut rig);
+        if leaves_first {
+            give_lease_back(&mut rig, A, inode);
+        }
+        order(&mut rig, A, inode, 1);
+        give_lease_back(&mut rig, A, inode);
+        if is_written {
+            write_all(&mut rig);
+        }
+        lose_with_the_leader(&mut rig);
+        assert_eq!(has_dropped_writes(&mut rig, inode), !is_written, "{leaves_first} {is_written}");
+    }
+}
+
+#[test]
+fn a_mount_that_crashes_with_the_leader_may_have_lost_appends_that_outlasted_its_lease() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    order(&mut rig, A, inode, 1);
+    give_lease_back(&mut rig, A, inode);
+    rig.fail_over();
+    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    // As its successor's takeover does.
+    rig.volume.end_session(A);
+    assert!(has_dropped_writes(&mut rig, inode));
+}
+
+#[test]
+fn a_writer_that_returns_does_not_spoil_a_file_that_has_been_written_again() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    let kept = order(&mut rig, A, inode, 1);
+    lose_with_the_leader(&mut rig);
+    assert!(has_dropped_writes(&mut rig, inode));
+    rig.call(B, truncate(inode, 0)).unwrap();
+    for _ in 0..2 {
+        rejoin_with(&mut rig, A, vec![kept.clone()]);
+        assert!(!has_dropped_writes(&mut rig, inode));
+        rig.fail_over();
+        [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     }
 }
