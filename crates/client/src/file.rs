@@ -86,7 +86,8 @@ impl Client {
     }
 
     /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a
-    /// write while the handle was open, or if any client has dropped one and no sync has reported that yet.
+    /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
+    /// Another client's loss fails one sync of each handle.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         self.sync_file(handle, true)
     }
@@ -102,7 +103,7 @@ impl Client {
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
-            sync_at_meta(&self.core, inode, state)
+            sync_at_meta(&self.core, &file, state)
         } else {
             Ok(None)
         };
@@ -114,7 +115,11 @@ impl Client {
             if let Ok(Some(serial)) = dropped {
                 let operation = Operation::ClearDroppedWrites { inode: inode.id, serial };
                 // If this fails, the next sync reports the error again.
-                let _ = Guard::unlocked(state, || inode.session.call(operation));
+                let cleared = Guard::unlocked(state, || inode.session.call(operation));
+                if !cleared.is_err_and(|error| error.is_errno(Errno::INTR)) {
+                    state.reported_loss = state.reported_loss.max(serial);
+                    *file.known_loss.lock() = Some(serial);
+                }
             }
         }
         outcome?;
@@ -163,20 +168,24 @@ impl Client {
     }
 }
 
-/// Waits for other clients' writes to the file. Returns the serial of a loss that no sync has reported, if there is one.
-fn sync_at_meta(core: &Core, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<Option<Serial>> {
+/// Waits for other clients' writes to the file. Returns the serial of a loss that this handle must report, if there is one.
+fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<Option<Serial>> {
+    let (inode, known_loss) = (&file.inode, file.known_loss.lock().unwrap_or(Serial(u64::MAX)));
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
     let has_no_other_writer = state.knows_contents() && inode.session.is_valid();
-    if has_no_other_writer && !state.has_dropped_writes_at_meta || state.is_immutable || state.is_directory()
-    {
+    let may_have_loss = state.has_dropped_writes_at_meta || state.reported_loss > known_loss;
+    if has_no_other_writer && !may_have_loss || state.is_immutable || state.is_directory() {
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    match Guard::unlocked(state, || inode.session.call(Operation::Sync { inode: inode.id })) {
+    match Guard::unlocked(state, || inode.session.call(Operation::Sync { inode: inode.id, known_loss })) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {
-            state.has_dropped_writes_at_meta &= state.lease_generation != lease_generation;
+            // Otherwise the answer says nothing about the other handles.
+            if state.lease_generation == lease_generation && known_loss <= state.reported_loss {
+                state.has_dropped_writes_at_meta = false;
+            }
             Ok(None)
         }
         // An earlier release knows of no losses, but has every write published before it lets a client read them.
@@ -213,9 +222,13 @@ impl Core {
         state.opening -= 1;
         // The handle's record refers to the inode's errors, so those must be saved first.
         let errors_at_open = prepared.and_then(|()| state.try_save()).map(|()| state.errors.counts());
+        let known_loss = state.reported_loss;
         drop(state);
-        let opened =
-            errors_at_open.and_then(|errors| self.handles.insert(inode.clone(), kind, options, errors));
+        let opened = errors_at_open.and_then(|errors| {
+            let handle = self.handles.insert(inode.clone(), kind, options, errors)?;
+            *self.handles.get(handle)?.known_loss.lock() = Some(known_loss);
+            Ok(handle)
+        });
         opened.inspect_err(|_| inode.state.lock().record_closed(options))
     }
 

@@ -142,6 +142,8 @@ pub(crate) struct State {
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
     pub has_dropped_writes_at_meta: bool,
+    /// The latest dropped writes that a sync on any host has reported.
+    pub reported_loss: Serial,
     /// What a successor would know of the unsynced writes, the errors and the locks.
     pub records: InodeRecords,
 }
@@ -218,6 +220,7 @@ impl State {
             locks: HeldLocks::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
+            reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
         }
     }
@@ -328,6 +331,7 @@ impl State {
         self.is_immutable = info.is_immutable;
         self.recently_used = true;
         self.names |= info.names;
+        self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
         self.attributes = self.merged(info.attributes);
@@ -464,6 +468,7 @@ mod tests {
             origins: Default::default(),
             lost: Vec::new(),
             has_dropped_writes: false,
+            reported_loss: Serial::default(),
             is_owner_synced: false,
         }
     }

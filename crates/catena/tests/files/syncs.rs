@@ -104,3 +104,24 @@ fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported
         assert_eq!([sync, rename].map(|call| errno(call(&other, name))), [None, None], "{name}");
     }
 }
+
+#[test]
+fn every_descriptor_that_is_open_reports_a_dead_hosts_writes_once() {
+    let cluster = Cluster::up();
+    let [writer, first, second, later] = cluster.clients();
+    store(&first, "checkpoint", b"header");
+    let open = [&first, &first, &second].map(|client| File::open(client, "checkpoint"));
+    File::open(&writer, "checkpoint").write(6, b" and lost");
+    drop(writer);
+
+    // These hosts then have leases, under which they sync and open without asking meta.
+    [&second, &later].iter().for_each(|client| assert_eq!(load(client, "checkpoint"), b"header"));
+    assert_eq!(errno(sync(&first, "checkpoint")), EIO);
+    assert_eq!([&later, &first, &second].map(|client| errno(sync(client, "checkpoint"))), [None; 3]);
+    for file in &open {
+        assert_eq!([(); 2].map(|()| errno(file.client.fsync(file.handle))), [EIO, None]);
+        file.write(0, b"goes on");
+        file.sync();
+    }
+    rename(&second, "checkpoint").unwrap();
+}

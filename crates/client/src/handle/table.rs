@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
-use catena_wire::meta::Kind;
+use catena_wire::meta::{Kind, Serial};
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
@@ -25,6 +25,9 @@ pub(crate) struct OpenFile {
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
+    /// The latest loss of any host's writes that the handle need not report. A predecessor's handle has none, and
+    /// reports only what no sync has reported, until it has reported a loss itself.
+    pub known_loss: Mutex<Option<Serial>>,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
@@ -39,6 +42,7 @@ impl OpenFile {
             inode,
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,
+            known_loss: Mutex::default(),
             first_write_error: saved
                 .first_write_error
                 .as_ref()

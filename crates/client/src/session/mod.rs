@@ -341,6 +341,7 @@ fn may_interrupt(operation: &Operation) -> bool {
                 | SetAttributes { .. }
                 | Rename { .. }
                 | Link { .. }
+                | ClearDroppedWrites { .. }
         )
 }
 
@@ -363,7 +364,6 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitAppends { .. }
             | AwaitFence { .. }
             | Sync { .. }
-            | ClearDroppedWrites { .. }
             | ResumeWriting { .. }
     )
 }

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
 use crate::log::{Group, Page, Reader, Writer, read_page};
-use crate::tree::{Change, Tree};
+use crate::tree::{Change, SyncState, Tree};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
@@ -186,7 +186,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     tree.silences.clear();
     tree.sync_states
         .values_mut()
-        .for_each(|state| (state.is_owner_synced, state.unleased_below) = Default::default());
+        .for_each(|state| *state = SyncState { dropped: state.dropped, ..SyncState::default() });
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.
     tree.gap_ends.clear();

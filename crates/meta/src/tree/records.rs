@@ -140,6 +140,8 @@ pub struct SyncState {
     pub is_owner_synced: bool,
     /// When writes were last dropped, unless a sync has reported that.
     pub dropped: Option<Serial>,
+    /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
+    pub reported: Serial,
     /// Pending appends with a lower serial may be from clients that are no longer among the file's writers.
     pub unleased_below: Serial,
 }

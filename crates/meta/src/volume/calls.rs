@@ -11,7 +11,7 @@ use super::grants::CallContext;
 use super::journal::Gate;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
-use crate::tree::{Change, Outcome};
+use crate::tree::{Change, Outcome, SyncState};
 
 /// How many calls of one session may wait. Some of its connection's capacity must stay free, or the
 /// commit or the unlock that those calls wait for could be stuck behind them.
@@ -279,11 +279,13 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode } => {
-                return Ok(self.sync(waiter, *inode)?.map_or(Reply::Done, Reply::DroppedWrites));
+            Operation::Sync { inode, known_loss } => {
+                let SyncState { dropped, reported, .. } = self.sync(waiter, *inode)?;
+                let loss = dropped.or((reported > *known_loss).then_some(reported));
+                return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::ClearDroppedWrites { inode, serial } => {
-                self.clear_dropped_writes(*inode, *serial);
+                self.record_loss_reported(*inode, *serial)?;
                 return Ok(Reply::Done);
             }
             Operation::ResumeWriting { inode, epoch } => {

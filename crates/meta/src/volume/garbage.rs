@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
-use catena_wire::meta::Serial;
 
 use super::Volume;
 use crate::tree::{Backups, Change, Garbage, Tree};
@@ -281,7 +280,7 @@ impl Volume {
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
         self.truncate_gaps(inode, 0);
-        self.clear_dropped_writes(inode, Serial(u64::MAX));
+        self.forget_dropped_writes(inode);
         if self.tree.snapshots.frozen_below.contains_key(&inode) {
             self.change(Change::FrozenBelow { inode, below: None });
         }

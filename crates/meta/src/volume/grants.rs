@@ -352,6 +352,7 @@ impl Volume {
                 .map_or(0, |_| self.tree.frozen_below(inode)),
             origins: self.tree.origins(inode),
             lost: pairs(stored.record.lost()),
+            reported_loss: self.sync_state(inode).reported,
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             is_owner_synced: self.sync_state(inode).is_owner_synced,
         }

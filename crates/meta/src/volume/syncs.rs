@@ -2,7 +2,7 @@
 //!
 //! Writes that are not durable are with an owner, under a range lease, or in the file's backlog. The call waits for
 //! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
-//! reported that, or the file is emptied.
+//! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
 //!
 //! An owner counts as having unsynced writes from its grant to its next commit, and again from its `ResumeWriting`. So
 //! an owner that dies with everything synced leaves no error.
@@ -19,11 +19,10 @@ use super::{Attempt, Volume};
 use crate::tree::{Change, SyncState};
 
 impl Volume {
-    /// Succeeds once the writes that had returned on other clients when the call arrived are durable or dropped. Returns
-    /// [`SyncState::dropped`].
-    pub(super) fn sync(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt<Option<Serial>> {
+    /// Succeeds once the writes that had returned on other clients when the call arrived are durable or dropped.
+    pub(super) fn sync(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt<SyncState> {
         if self.tree.file(inode).is_err() {
-            return Ok(None);
+            return Ok(SyncState::default());
         }
         let owner = self.leases.owner(inode);
         if owner != Some(waiter.client) {
@@ -33,12 +32,12 @@ impl Volume {
             self.decide_proposal(inode)?;
         }
         self.recall_ranges_of_others(inode, waiter.client).and(self.await_appends(inode, waiter.arrived))?;
-        Ok(self.sync_state(inode).dropped)
+        Ok(self.sync_state(inode))
     }
 
     /// For a rename or a link, by which programs publish a finished file.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        match self.sync(waiter, inode)? {
+        match self.sync(waiter, inode)?.dropped {
             // An older client could never clear the error.
             Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
             _ => Ok(()),
@@ -91,11 +90,20 @@ impl Volume {
         }
     }
 
-    /// Forgets the writes that had been dropped by `serial`.
-    pub(super) fn clear_dropped_writes(&mut self, inode: InodeId, serial: Serial) {
-        self.edit_sync_state(inode, |state| {
-            state.dropped = state.dropped.filter(|&dropped| dropped > serial)
-        });
+    /// For a sync that is about to report the writes that had been dropped by `serial`.
+    pub(super) fn record_loss_reported(&mut self, inode: InodeId, serial: Serial) -> Attempt {
+        let Some(dropped) = self.sync_state(inode).dropped.filter(|&dropped| dropped <= serial) else {
+            return Ok(());
+        };
+        // A client with a names lease opens the file without asking, and would take the loss for a later one.
+        self.recall(inode, &[Right::Names], None)?;
+        self.edit_sync_state(inode, |state| (state.dropped, state.reported) = (None, dropped));
+        Ok(())
+    }
+
+    /// For a file that is being emptied.
+    pub(super) fn forget_dropped_writes(&mut self, inode: InodeId) {
+        self.edit_sync_state(inode, |state| (state.dropped, state.reported) = Default::default());
     }
 
     /// Moves the states that are only in memory into the tree, if the format level now allows that.

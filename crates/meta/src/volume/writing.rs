@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Place, Run};
-use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Serial};
+use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved};
 
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
@@ -266,7 +266,7 @@ impl Volume {
             self.check_quota_to_copy(inode, size)?;
         }
         if size == 0 {
-            self.clear_dropped_writes(inode, Serial(u64::MAX));
+            self.forget_dropped_writes(inode);
         }
         self.truncate_gaps(inode, size);
         self.truncate(inode, size);

@@ -126,6 +126,9 @@ pub struct InodeInfo {
     /// With a grant of `Owned`: the owner must send [`ResumeWriting`](super::Operation::ResumeWriting) before it writes.
     #[serde(default)]
     pub is_owner_synced: bool,
+    /// Identifies the latest dropped writes that a sync has reported. The names lease covers it.
+    #[serde(default)]
+    pub reported_loss: Serial,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

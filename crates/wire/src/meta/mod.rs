@@ -696,8 +696,12 @@ pub enum Operation {
     Sync {
         /// The file to sync.
         inode: InodeId,
+        /// The [`InodeInfo::reported_loss`] when the descriptor was opened, or the last loss that it has reported. A
+        /// later loss counts even if another descriptor has reported it.
+        known_loss: Serial,
     },
-    /// Says that a sync has reported a file's dropped writes to its caller. Later syncs and renames then succeed.
+    /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
+    /// through descriptors that are opened later.
     ClearDroppedWrites {
         /// The file that was synced.
         inode: InodeId,

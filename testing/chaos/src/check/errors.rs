@@ -61,7 +61,8 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 }
 
 /// Whether the call is a sync, a rename or a link of a file that a host which is meant had changed or created, and not
-/// synced or closed, when that host was lost or crashed. That is allowed until an `fsync` on any host has reported it.
+/// synced or closed, when that host was lost or crashed. That is allowed until an `fsync` on any host has reported it,
+/// and afterwards once through each descriptor that was already open.
 fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
@@ -81,10 +82,12 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> boo
         };
         let clears =
             |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
+        let deadline =
+            |sync: &Call| if sync.handle == call.handle { call.start } else { history.opened(call) };
         is_meant(host)
             && from <= call.end
             && own().any(is_unsynced)
-            && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < call.start)
+            && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < deadline(sync))
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
     // A store to a mapping ends with `msync`.
@@ -220,6 +223,18 @@ mod tests {
         let mut history = sketch.history();
         history.timeline.hits.iter_mut().for_each(|hit| hit.killed = true);
         assert_eq!(check(&history).len(), 1);
+    }
+
+    #[test]
+    fn each_descriptor_that_was_open_may_report_another_hosts_loss_once() {
+        let mut sketch = Sketch::default();
+        let [first, second, lost] = [0, 0, 1].map(|host| sketch.open_to_write(host, "file"));
+        sketch.through(lost, write(0, 8, 1), Reply::Done);
+        sketch.hit(1);
+        for (file, violations) in [(first, 0), (second, 0), (second, 1)] {
+            sketch.through(file, Request::Sync { data_only: false }, EIO);
+            assert_eq!(verdict(&sketch).len(), violations);
+        }
     }
 
     #[test]

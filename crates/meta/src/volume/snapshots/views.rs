@@ -95,6 +95,7 @@ impl Volume {
             origins: self.tree.origins_of_view(&view),
             lost: pairs(view.record.lost()),
             has_dropped_writes: false,
+            reported_loss: Default::default(),
             is_owner_synced: false,
         })
     }

@@ -5,8 +5,13 @@ use super::writing::shared_file;
 use super::*;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
+/// Through a descriptor that has just been opened.
+fn sync(inode: InodeId) -> Operation {
+    Operation::Sync { inode, known_loss: Serial(u64::MAX) }
+}
+
 fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
-    matches!(rig.call(B, Operation::Sync { inode }).unwrap(), Reply::DroppedWrites(_))
+    matches!(rig.call(B, sync(inode)).unwrap(), Reply::DroppedWrites(_))
 }
 
 fn expire(rig: &mut Rig, client: ClientId) {
@@ -49,9 +54,7 @@ fn a_report_clears_only_the_loss_that_it_saw() {
         rig.call(client, Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None })
             .unwrap();
         expire(rig, client);
-        let Ok(Reply::DroppedWrites(serial)) = rig.call(B, Operation::Sync { inode }) else {
-            panic!("no loss")
-        };
+        let Ok(Reply::DroppedWrites(serial)) = rig.call(B, sync(inode)) else { panic!("no loss") };
         serial
     };
     let [first, second] = [A, C].map(|client| drop_append_of(&mut rig, client));
