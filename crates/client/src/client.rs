@@ -156,6 +156,8 @@ pub(crate) struct Core {
     syncs: Arc<ThreadPool>,
     /// [`Client::shutdown`] has begun, and may already have flushed any file.
     is_stopping: AtomicBool,
+    /// This client, or its predecessor, has asked for a lock on some file.
+    pub has_used_locks: AtomicBool,
     /// See [`Client::end_stores`].
     pub refuses_pages: AtomicBool,
 }
@@ -280,6 +282,7 @@ impl Core {
             syncs: ThreadPool::new("sync", SYNC_THREADS),
             recovery,
             is_stopping: AtomicBool::new(false),
+            has_used_locks: AtomicBool::new(false),
             refuses_pages: AtomicBool::new(false),
         }
     }

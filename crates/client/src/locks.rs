@@ -1,6 +1,7 @@
 //! The calls that take, test and drop `flock` and `fcntl` locks. Meta decides every conflict.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::SeqCst;
 
 use catena_types::Moment;
 use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
@@ -17,6 +18,7 @@ impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
+        self.core.has_used_locks.store(true, SeqCst);
         let mut _turn = None;
         loop {
             let closes = prepare_to_ask(inode, handle, &lock)?;

@@ -137,6 +137,8 @@ fn a_partitioned_lock_holder_neither_removes_nor_replaces_the_next_holders_file(
         cluster.end_faults().unwrap();
         assert_eq!(late.map(|call| call.join().unwrap()), [Some(libc::EIO); 3]);
     });
+    // The holder has no lease on the names now.
+    assert_eq!(changes.map(|change| errno(change(&holder))), [Some(libc::EIO); 3]);
     names.iter().for_each(|name| assert_eq!(File::open(&next, name).contents(), b"next"));
 }
 

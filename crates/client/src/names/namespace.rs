@@ -4,6 +4,7 @@
 //! makes it. That client only saves the recall's round trip, by releasing those leases along with the call.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
@@ -363,9 +364,18 @@ impl Core {
 
     /// Returns a check that fails once another host has been given a file that is locked now, and has one of these names.
     /// Fails at once if such a lock has been lost already.
-    fn check_of_locks(&self, names: &[(InodeId, &[u8])]) -> Result<impl Fn() -> Result<()> + use<>> {
+    fn check_of_locks(
+        self: &Arc<Self>,
+        names: &[(InodeId, &[u8])],
+    ) -> Result<impl Fn() -> Result<()> + use<>> {
         let mut locked = Vec::new();
-        for inode in names.iter().filter_map(|&(parent, name)| self.inodes.guess(parent, name)) {
+        for &(parent, name) in names.iter().filter(|_| self.has_used_locks.load(SeqCst)) {
+            // A client that has just lost a lock has lost its names leases too, so the name may not be cached.
+            let inode = match self.lookup(parent, name) {
+                Ok((inode, _)) => inode,
+                Err(error) if error.is(meta::Error::NotFound) => continue,
+                Err(error) => return Err(error),
+            };
             let mut state = inode.state.lock();
             self.check_no_lost_lock(&mut state)?;
             if state.locks.holds_any() {

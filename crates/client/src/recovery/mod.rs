@@ -18,6 +18,7 @@ mod records;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use catena_types::InodeId;
 use catena_wire::meta::{Kind, VolumeId, Want};
@@ -108,6 +109,7 @@ impl Core {
         for saved in Saved::<SavedLock>::inherit(&self.recovery)? {
             let inode = self.restored_inode(saved.inode)?;
             inode.state.lock().restore_lock(saved);
+            self.has_used_locks.store(true, SeqCst);
             locked.insert(inode.id, inode);
         }
         for inode in locked.into_values() {
