@@ -7,5 +7,6 @@
 **Cause.** Meta refuses an append that follows a lost one only while it remembers the loss. The client forgot its lost records as soon as it heard of the loss, so it listed none for a new leader, and let the same leader forget them too. It then sent record 8 again.
 
 **Fix.** Lost records stay in flight, and are listed in each join, until meta has answered every append that began before the client heard of the loss.
+Appends through a new descriptor wait until then. A new leader drops every record that follows a lost one in a join, so they would otherwise be lost too, with a second `EIO`.
 
 **Test.** `test_an_append_on_its_way_does_not_follow_lost_records` in `testing/regressions/test_stalled_calls.py`.

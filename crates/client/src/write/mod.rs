@@ -353,6 +353,9 @@ impl Core {
         let outcome = match (write.position, write.position.offset()) {
             (Position::IfUnwritten { offset, .. }, _) => self.attempt_unwritten_shared(state, write, offset),
             (_, Some(offset)) => self.attempt_shared(state, write, offset),
+            (_, None) if state.pending_appends.keeps_lost_records() => {
+                interrupt::wait(&inode.changed, state).map(|()| None)
+            }
             (_, None) => {
                 let may_return_early = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
                 let offset = self.append_shared(inode, state, bytes, may_return_early);

@@ -66,6 +66,11 @@ impl PendingAppends {
         lost.chain(&self.records).map(for_join).collect()
     }
 
+    /// Whether a join would list lost records. A new leader would then drop every later record too.
+    pub(super) fn keeps_lost_records(&self) -> bool {
+        self.earlier_keepers.iter().any(|keeper| keeper.strong_count() > 0)
+    }
+
     pub(super) fn for_append(&mut self) -> EarlierAppends {
         EarlierAppends { oldest: self.oldest(), _keeper: self.keeper.get_or_insert_default().clone() }
     }
@@ -96,5 +101,21 @@ impl PendingAppends {
 
     pub(super) fn oldest(&self) -> Option<Serial> {
         self.records.keys().next().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_records_hold_up_new_appends_only_while_an_earlier_one_is_unanswered() {
+        let mut pending = PendingAppends::default();
+        let unanswered = pending.for_append();
+        assert!(!pending.keeps_lost_records());
+        pending.lose();
+        assert!(pending.keeps_lost_records());
+        drop(unanswered);
+        assert!(!pending.keeps_lost_records());
     }
 }
