@@ -7,11 +7,18 @@ chunk mixed two writes. On later kernels the same happens to calls of over 16 Mi
 
 **Cause.** The kernel splits a long call into requests, and the mount serves each alone. It only logged a warning about a small request size.
 
-**Fix.** A mount refuses to start if its kernel would split calls of up to 16 MiB, unless the operator sets `allow-split-calls`. Still open: calls of
-over 16 MiB, and shorter ones on a mount with that setting. A request does not say whether more of its call follow. Keeping the lease until the last
-one, where the caller can be inspected, has not been tried.
+**Fix.** A mount refuses to start if its kernel would split calls of up to 16 MiB, unless the operator sets `allow-split-calls`.
 
-**Cost.** Hosts with a kernel before Linux 6.13 need the setting before they next mount.
+For a synchronous append through `O_APPEND`, the mount also reads the call's length from its caller. The host then owns the file from the first part to
+the last, and a recall waits for that for up to 5 s. Still open, for calls of over 16 MiB and for shorter ones on a mount with that setting:
+
+- Appends whose caller is hidden, asynchronous or uses `RWF_APPEND`, and those that keep another host waiting for 5 s. A request does not say whether
+  more of its call follow. Assuming so would stall other hosts after every append that exactly fills a request.
+- Reads and overwrites, where a split falls inside a chunk. Ownership would serve there too, but the hosts that write slices of one checkpoint would
+  then take turns, and each long read would stop the writers.
+
+**Cost.** Hosts with a kernel before Linux 6.13 need the setting before they next mount. A long append to a shared file recalls the other hosts' leases.
 
 **Test.** `test_an_append_of_20_mib_is_stored_in_one_piece`, `test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start` and
 `test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start` in `testing/regressions/test_write_guarantees.py`.
+`test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece` shows what is open.

@@ -127,9 +127,14 @@ def mount_with_short_requests(lab):
     return point if point.is_mount() else None
 
 
-@known_issue("long-calls-are-split")
 def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
     lab.up()
+    expect_whole_appends(*lab.paths("log"), 20 * MIB)
+
+
+@known_issue("long-calls-are-split")
+def test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece(lab):
+    lab.up(hidden_callers=True)
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
 
 

@@ -164,6 +164,7 @@ impl Client {
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
+        state.long_appends.advance(handle, u64::MAX);
         outcome
     }
 }
@@ -278,7 +279,9 @@ impl Core {
     ) -> Result<()> {
         inode.await_write_backs(state)?;
         // A mapping may outlive a flush, and would lose its pages with the ownership.
-        let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;
+        let is_done = |owner: &Owner| {
+            owner.has_changes() && !state.pages.may_exist && !state.long_appends.is_in_progress()
+        };
         let steps_down =
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || is_done(owner));
         if !steps_down || state.writable_opens != 1 {

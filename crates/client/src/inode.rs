@@ -139,6 +139,7 @@ pub(crate) struct State {
     pub opens: u32,
     pub writable_opens: u32,
     pub locks: HeldLocks,
+    pub long_appends: crate::write::LongAppends,
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
     pub has_dropped_writes_at_meta: bool,
@@ -218,6 +219,7 @@ impl State {
             opens: 0,
             writable_opens: 0,
             locks: HeldLocks::default(),
+            long_appends: Default::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
             reported_loss: Serial::default(),

@@ -15,6 +15,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
+use crate::write::await_last_part;
 use crate::{Error, Result, locks};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
@@ -178,7 +179,12 @@ impl Core {
         if recall.mode {
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
-            if self.give_up_mode(inode, &mut state, AfterCommit::Release).is_err() {
+            state.long_appends.recalls += 1;
+            await_last_part(inode, &mut state);
+            let outcome = self.give_up_mode(inode, &mut state, AfterCommit::Release);
+            state.long_appends.recalls -= 1;
+            inode.changed.notify_all();
+            if outcome.is_err() {
                 return;
             }
         }

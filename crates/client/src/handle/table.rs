@@ -21,6 +21,7 @@ const RESERVED_NUMBERS: u64 = 1 << 20;
 
 /// What one [`Handle`] refers to.
 pub(crate) struct OpenFile {
+    pub handle: Handle,
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
@@ -39,6 +40,7 @@ impl OpenFile {
     fn new(inode: Arc<Inode>, saved: Saved<SavedHandle>) -> Self {
         let SavedHandle { write, sync, errors_at_open, last_cookie, .. } = *saved;
         Self {
+            handle: Handle(saved.number),
             inode,
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,

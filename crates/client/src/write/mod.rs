@@ -12,6 +12,7 @@ mod dirty;
 mod durable_eof;
 mod hedging;
 mod holes;
+mod long_appends;
 mod merge;
 pub mod outbox;
 mod owner;
@@ -37,6 +38,7 @@ use std::sync::Arc;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
 pub use hedging::{Exemption, Hedging};
+pub(crate) use long_appends::{LongAppends, await_last_part};
 pub use merge::Merge;
 pub(crate) use merge::WriteBacks;
 pub(crate) use owner::record_dropped_writes;
@@ -257,7 +259,18 @@ impl Core {
             progress,
             lease_requests: None,
         };
+        let is_part = state.long_appends.is_through(file.handle);
+        if is_part {
+            write.want = Want::Own;
+        }
         let outcome = self.attempt_until_written(state, &mut write);
+        if is_part {
+            // The kernel sends no part after one that has failed.
+            state
+                .long_appends
+                .advance(file.handle, if outcome.is_ok() { bytes.len() as u64 } else { u64::MAX });
+            file.inode.changed.notify_all();
+        }
         outcome.map_err(|error| {
             error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
         })

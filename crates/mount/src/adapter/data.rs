@@ -244,6 +244,11 @@ impl Adapter {
                 return Err(Errno::OPNOTSUPP);
             }
             expected_size = Some(offset);
+            if u64::from(request.size) >= self.device.min_part_bytes()
+                && !caller::is_in_other_namespace(header.pid)
+            {
+                self.client.keep_append_whole(handle, || write.longer_append(&self.inspections)).errno()?;
+            }
         }
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {

@@ -53,6 +53,18 @@ impl Received<'_> {
         inspections.run(header.uid, move || Received { header, request, bytes: &bytes }.find_in_memory(call))
     }
 
+    /// The length of the caller's synchronous append, if that is more than this request holds.
+    pub fn longer_append(self, inspections: &Inspections) -> Option<u64> {
+        let Self { header, request, .. } = self;
+        let length = inspections.run(header.uid, move || {
+            let SystemCall::Write(write) = caller::system_call(header.pid)? else { return Some(0) };
+            let is_this_append = Received { header, request, bytes: &[] }.is_append(&write)
+                && caller::position_in(header.pid, write.descriptor?, header.node).is_some();
+            if is_this_append { CallerMemory::new(header.pid).length(&write) } else { Some(0) }
+        });
+        length.filter(|&length| length > request.size.into())
+    }
+
     pub fn has_o_append(self) -> bool {
         self.request.flags & libc::O_APPEND != 0
     }
