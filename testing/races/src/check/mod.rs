@@ -95,7 +95,21 @@ fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
     let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
     let changes = || earlier().filter(|it| is_about(it) && (creates(it) || it.request.changes_contents()));
     earlier().any(is_nameless)
-        || changes().any(|it| creates(it) || writes(it)) && changes().any(|it| !is_settled(it))
+        || changes().any(|it| creates(it) || writes(it))
+            && (changes().any(|it| !is_settled(it)) || may_repeat_a_report(call, calls))
+}
+
+/// Whether the call is its descriptor's first sync since another one reported a loss while it was open.
+fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
+    let on_file = || calls.iter().filter(|it| it.inode == call.inode);
+    let is_own = |it: &&Call| (&it.host, it.thread) == (&call.host, call.thread);
+    let own = on_file().filter(is_own).filter(|it| it.time.start < call.time.start);
+    let checks = own.filter(|it| matches!(it.request, Request::Open(..) | Request::Sync));
+    let Some(checked_at) = checks.map(|it| it.time.start).max() else { return false };
+    let mut reports =
+        on_file().filter(|it| !is_own(it) && matches!(it.request, Request::Sync) && it.errno().is_some());
+    matches!(call.request, Request::Sync)
+        && reports.any(|it| it.time.end > checked_at && it.time.start < call.time.end)
 }
 
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync

@@ -86,6 +86,16 @@ fn another_host_reports_only_unsynced_writes_and_only_once() {
 }
 
 #[test]
+fn a_descriptor_that_was_open_repeats_a_report_once() {
+    let open =
+        call(1, 0..1, Request::Open('a', Opening { create: true, ..Opening::default() }), Answer::Done);
+    let report = |thread, time| call(thread, time, Request::Sync, Answer::Failed(libc::EIO));
+    let lost = Call { is_frail: true, ..write(0, 2..3, 0, 1..3) };
+    let history = [open, lost, report(2, 4..5), report(1, 6..7), report(1, 8..9)];
+    assert!(is_explained(SMALL, &history[..4]) && !is_explained(SMALL, &history));
+}
+
+#[test]
 fn a_change_under_a_lost_lock_may_not_follow_the_next_holders() {
     let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
     let lock = |thread, time| call(thread, time, Request::Lock(LockKind::Write), Answer::Done);
