@@ -6,8 +6,8 @@
 
 **Cause.** A new leader knows a file's writers only by their leases. With no lease, nothing in the store said that a missing host had records.
 
-**Fix.** When a client without a lease has records in a file's backlog, meta stores the serial below which they lie. A new leader that must go on without some session records dropped writes, unless the file has been written past that serial.
+**Fix.** When a client without a lease has records in a file's backlog, meta stores the client and the serial of its last record, until the file has been written past it. A new leader that must go on without that client records dropped writes.
 
-**Cost.** The new leader does not know whose records those were, so any missing session then causes the error. An append whose lease ended while its call waited takes one more commit. Both need format level 4.
+**Cost.** A new record at format level 4. An append whose lease ended while its call waited takes one more commit.
 
 **Test.** `appends_that_outlast_their_writers_lease_count_as_dropped_until_they_are_written` and `a_mount_that_crashes_with_the_leader_may_have_lost_appends_that_outlasted_its_lease` in `crates/meta/src/volume/tests/syncs.rs`.

@@ -142,8 +142,6 @@ pub struct SyncState {
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
-    /// Pending appends with a lower serial may be from clients that are no longer among the file's writers.
-    pub unleased_below: Serial,
 }
 
 /// An advisory lock, and the client that holds it.
@@ -342,4 +340,7 @@ pub enum Change {
     Replaced { first: ChunkId, replaced: Option<Replaced> },
     /// For how long no leader has renewed a live session's lease, at least. Needs `Feature::StoredSilences`.
     Silence { client: ClientId, seconds: u32 },
+    /// The last pending append of a client that is not among the file's writers. [`Change::Appending`] removes it once
+    /// the file has been written past it. Needs `Feature::StoredSyncStates`.
+    UnleasedAppend { inode: InodeId, client: ClientId, serial: Serial },
 }

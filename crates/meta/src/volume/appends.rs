@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 
 use bytes::Bytes;
-use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, MAX_FILE_BYTES, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{
     Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, Reply, SHARED_IDLE,
     Serial,
@@ -35,7 +35,7 @@ use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
-use crate::tree::{Change, Loss, Outcome, Taint, WriteEpoch};
+use crate::tree::{Change, FIRST_CLIENT, LAST_CLIENT, Loss, Outcome, Taint, WriteEpoch};
 
 const BATCH_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_BYTES: usize = 2 * BATCH_BYTES;
@@ -429,7 +429,6 @@ impl Volume {
     pub(super) fn clear_appending(&mut self, inode: InodeId) {
         if self.backlogs.files.remove(&inode).is_some() {
             self.change(Change::Appending { inode, from: None });
-            self.edit_sync_state(inode, |state| state.unleased_below = Serial::default());
         }
     }
 
@@ -456,7 +455,7 @@ impl Volume {
             return Err(AttemptError::Wait(inode));
         }
         if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer))
-            || self.may_lack_unleased_appends(inode) && self.sessions.awaits_any_join()
+            || self.lacks_unleased_appends(inode)
         {
             self.record_dropped_writes(inode);
         }
@@ -476,37 +475,35 @@ impl Volume {
             && self.sessions.get(&writer).is_some_and(|session| session.joining.is_some())
     }
 
-    /// Whether any session that has not joined may have such records, although it is not one of the file's writers.
-    fn may_lack_unleased_appends(&self, inode: InodeId) -> bool {
-        self.backlogs[&inode].is_incomplete
-            && self.tree.appending[&inode] < self.sync_state(inode).unleased_below
+    /// Whether a client that is not among the file's writers had unwritten records, and has not brought them back.
+    fn lacks_unleased_appends(&self, inode: InodeId) -> bool {
+        let mut unleased = self.tree.unleased_appends.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT));
+        unleased.any(|((_, client), _)| self.sessions.get(client).is_none_or(|it| it.joining.is_some()))
     }
 
-    /// For a session that ends without having joined.
-    pub(super) fn drop_unleased_appends(&mut self) {
-        let lacking = self.backlogs.files.keys().filter(|&&inode| self.may_lack_unleased_appends(inode));
-        Vec::from_iter(lacking.copied()).into_iter().for_each(|inode| self.record_dropped_writes(inode));
-    }
-
-    /// For a client that is not among the file's writers, or is about to leave them. A later leader must know if it may
-    /// have records in the backlog.
-    pub(super) fn record_unleased_appends(&mut self, inode: InodeId, client: ClientId) {
-        let has_records = self.sessions.get(&client).is_some_and(|session| !session.backlogged.is_empty());
-        if has_records && self.backlogs.is_pending(inode) {
-            let below = self.next_serial();
-            self.edit_sync_state(inode, |state| state.unleased_below = below);
+    /// For a client that is not among the file's writers, or is about to leave them. A later leader must know if it has
+    /// acknowledged records in the backlog. Returns whether that took a change.
+    pub(super) fn record_unleased_appends(&mut self, inode: InodeId, client: ClientId) -> bool {
+        if !self.tree.format_level.allows(Feature::StoredSyncStates)
+            || self.sessions.get(&client).is_some_and(|session| session.backlogged.is_empty())
+        {
+            return false;
         }
+        let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+        let Some(&Record { serial, .. }) = records.rfind(|it| it.client == client && it.is_acknowledged)
+        else {
+            return false;
+        };
+        self.change(Change::UnleasedAppend { inode, client, serial });
+        true
     }
 
     /// As [`Self::enqueue`], for a record that is new. Its writer's lease may have ended while its call waited.
     fn enqueue_new(&mut self, inode: InodeId, record: Record) {
         let client = record.client;
         self.enqueue(inode, record);
-        if !self.tree.writers.contains(&(inode, client)) {
-            self.record_unleased_appends(inode, client);
-            if self.tree.sync_states.contains_key(&inode) {
-                self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
-            }
+        if !self.tree.writers.contains(&(inode, client)) && self.record_unleased_appends(inode, client) {
+            self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
         }
     }
 

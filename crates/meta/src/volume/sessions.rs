@@ -398,9 +398,6 @@ impl Volume {
 
     pub(super) fn end_session(&mut self, client: ClientId) {
         self.backlogs.acknowledge_session(client);
-        if self.session(client).joining.is_some() {
-            self.drop_unleased_appends();
-        }
         for inode in self.session(client).held.clone() {
             self.evict(inode, client);
         }

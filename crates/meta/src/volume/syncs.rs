@@ -118,7 +118,7 @@ impl Volume {
         state.copied().unwrap_or_default()
     }
 
-    pub(super) fn edit_sync_state(&mut self, inode: InodeId, edit: impl FnOnce(&mut SyncState)) {
+    fn edit_sync_state(&mut self, inode: InodeId, edit: impl FnOnce(&mut SyncState)) {
         let before = self.sync_state(inode);
         let mut state = before;
         edit(&mut state);
