@@ -78,7 +78,8 @@ pub enum Request {
     Ack,
     /// From servers only, for a repair. Reads what a drive stores, whatever its part in the chain: it needs no lease,
     /// and never waits for a write. It gets `read.cached_version` if the drive has that, and else the committed
-    /// version. Answered with `Data`, in which a block that is corrupt there fails its checksum, or with `Refused`.
+    /// version. With no `cached_version` it gets the staged version. Answered with `Data`, in which a block that is
+    /// corrupt there fails its checksum, or with `Refused`.
     ReadStored(Read),
 }
 

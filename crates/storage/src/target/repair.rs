@@ -140,9 +140,15 @@ impl ReplicaHandle {
         let bad_blocks = reassembly.missing.len();
         let holders = chain.members.iter().copied().chain(target.lost_chunks.other_copies(chain.id));
         for holder in holders.filter(|holder| holder.target != target.id) {
-            let version = self.fetch_missing(&chain, holder, chunk, &mut reassembly);
-            all_answered &=
-                version.is_ok_and(|it| it == pinned.state().version) || !chain.has_member(holder.target);
+            let mut fetch = |wanted| self.fetch_missing(&chain, holder, chunk, wanted, &mut reassembly);
+            let own = pinned.state().version;
+            let sent = fetch(Some(own));
+            if chain.has_member(holder.target) {
+                all_answered &= sent.is_ok_and(|it| it == Some(own));
+            } else if sent.is_ok_and(|it| it != Some(own)) {
+                // Commits are recorded lazily, so a former member may have its last acknowledged write only as staged.
+                let _ = fetch(None);
+            }
         }
         let copy = reassembly.finish();
         let repaired = RepairedChunk { is_final: all_answered || copy.lost_blocks.is_empty(), copy };
@@ -164,23 +170,23 @@ impl ReplicaHandle {
         repaired
     }
 
-    /// Returns the version that the holder sent.
+    /// `wanted` is as for [`Request::ReadStored`]. Returns the version that the holder sent, or `None` if it refused.
     fn fetch_missing(
         &self,
         chain: &Chain,
         holder: Member,
         chunk: ChunkId,
+        wanted: Option<Version>,
         reassembly: &mut Reassembly<'_>,
-    ) -> io::Result<Version> {
-        let version = reassembly.own.state().version;
-        let Some(gap) = reassembly.gap() else { return Ok(version) };
+    ) -> io::Result<Option<Version>> {
+        let Some(gap) = reassembly.gap() else { return Ok(wanted) };
         let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(holder.address, Instant::now() + FETCH_TIMEOUT)?;
         let route = Route { chain: chain.id, version: chain.version, target: holder.target };
         let read = Read { route, chunk, offset, length, cached_version: None, verify: false, is_hot: false };
         lane.send(&if lane.peer().protocol_version >= READ_STORED_PROTOCOL_VERSION {
-            Request::ReadStored(Read { cached_version: Some(version), ..read })
+            Request::ReadStored(Read { cached_version: wanted, ..read })
         } else {
             Request::Read(read)
         })?;
@@ -190,13 +196,17 @@ impl ReplicaHandle {
             {
                 data
             }
-            _ => return Err(io::Error::other("the drive does not serve the chunk now")),
+            Response::Refused(_) => return Ok(None),
+            _ => return Err(io::Error::other("the drive's answer does not fit the request")),
         };
         let mut buffer = Buffer::new(data.length as usize);
         lane.receive_bytes(&mut buffer)?;
         lanes.put(lane);
-        reassembly.fill(&data, &buffer);
-        Ok(data.version)
+        // A version that is only staged may have been dropped, unless the history names it.
+        if wanted.is_some() || reassembly.own.state().overwrites.iter().any(|it| it.base == data.version) {
+            reassembly.fill(&data, &buffer);
+        }
+        Ok(Some(data.version))
     }
 }
 
@@ -206,7 +216,12 @@ impl Target {
         let (chain, chunk) = (read.route.chain, read.chunk);
         let pin = |version: Option<Version>| self.check(self.drive.pin(chain, chunk, version?))?;
         let committed = || pin(self.check(self.drive.state(chain, chunk))?.map(|state| state.version));
-        let pinned = pin(read.cached_version).or_else(committed).ok_or(Refusal::Absent)?;
+        let staged = || self.drive.staged().into_iter().find(|it| (it.0, it.1) == (chain, chunk));
+        let pinned = match read.cached_version {
+            None => pin(staged().map(|(.., state)| state.version)),
+            wanted => pin(wanted).or_else(committed),
+        };
+        let pinned = pinned.ok_or(Refusal::Absent)?;
         let (offset, length) = read.span(pinned.length());
         let checksums = pinned.checksums().into_iter().skip((offset / BLOCK_BYTES) as usize);
         let data = Data {
