@@ -246,3 +246,18 @@ def test_a_write_that_replaces_a_lost_block_of_a_frozen_chunk_repairs_the_file(l
     outcome = attempt(write_file, lab.path(0, "file"), block, 5 * BLOCK)
     expect(outcome is None, f"the write gives {outcome!r}")
     expect_contents(lab, data)
+
+
+def test_an_heir_that_cannot_read_the_rest_of_a_block_drops_the_write_and_not_the_block(lab):
+    data, (head, middle, tail) = store(lab)
+    corrupt(lab, middle, data, 5)
+    lab.signal(signal.SIGSTOP, middle, tail)
+    in_thread(write_file, lab.path(0, "file"), data[5 * BLOCK :][:100], 5 * BLOCK)
+    wait_until(lambda: lab.members("file") == [head], "the chain is down to its head")
+    lab.kill("mount-0", head, tail)
+    lab.do("wipe", head)
+    # The middle finds the write in its socket, and can get the rest of the block from nobody.
+    lab.signal(signal.SIGCONT, middle)
+    wait_until(lambda: lab.members("file") == [middle], "the middle has taken over")
+    lab.each("start", head, tail)
+    expect_contents(lab, data)

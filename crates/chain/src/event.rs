@@ -49,7 +49,7 @@ pub enum Event {
     Peer { envelope: Envelope, payload: Payload },
     /// An [`Action::Stage`] is durable.
     Staged { chunk: ChunkId },
-    /// An [`Action::Abort`] is durable.
+    /// An [`Action::Abort`] is durable, or the driver has given up the [`Action::Stage`] of a write that has become an orphan.
     Aborted { chunk: ChunkId },
     /// An [`Action::Install`] is durable, or found no room and changed nothing.
     Installed { chunk: ChunkId, fitted: bool },

@@ -281,7 +281,9 @@ impl ReplicaHandle {
             Action::Stage { chunk, state, patch, payload } => {
                 let class = inline_work.origin.class(patch.length);
                 let reservation = reserved.remove(0).in_class(class);
-                let stage = move |handle: &Self| handle.stage(reservation, chunk, state, patch, &payload);
+                let began_in = chain.version;
+                let stage =
+                    move |handle: &Self| handle.stage(began_in, reservation, chunk, state, patch, &payload);
                 inline_work.stage(self, class, stage);
             }
             Action::Abort { chunk, version } => {
@@ -317,6 +319,7 @@ impl ReplicaHandle {
 
     fn stage(
         &self,
+        began_in: ChainVersion,
         reservation: Reservation,
         chunk: ChunkId,
         state: ChunkState,
@@ -327,7 +330,10 @@ impl ReplicaHandle {
         tombstones.record(self.id, chunk, &state);
         let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
         let home = chunk.home(self.chain().members.iter().map(|member| member.target));
-        let reservation = self.with_edges(chunk, reservation.at_home(home == Some(self.target.id)))?;
+        let reservation = reservation.at_home(home == Some(self.target.id));
+        let Some(reservation) = self.with_edges(began_in, chunk, reservation)? else {
+            return Ok(Event::Aborted { chunk });
+        };
         meter.time_write(drive, patch.length, || drive.stage(reservation, state, payload))?;
         Ok(Event::Staged { chunk })
     }
@@ -335,20 +341,29 @@ impl ReplicaHandle {
     /// A write that has been ordered cannot be refused, and a member must not acknowledge what it cannot read back. The
     /// head has just read the edge blocks, so some drive should have them. If none does, the error stops this drive,
     /// which leaves the old version as it is.
-    fn with_edges(&self, chunk: ChunkId, mut reservation: Reservation) -> Result<Reservation, Error> {
+    ///
+    /// Returns `None` if the write has become an orphan meanwhile, and is to be dropped. Its commit has not passed this
+    /// replica, which may yet take the chain over, and would then replace the others' good blocks with a lost one.
+    fn with_edges(
+        &self,
+        began_in: ChainVersion,
+        chunk: ChunkId,
+        mut reservation: Reservation,
+    ) -> Result<Option<Reservation>, Error> {
         let deadline = Instant::now() + EDGE_TIMEOUT;
         while self.gather_edges(chunk, &mut reservation).is_err() {
-            if !self.chain().has_member(self.target.id) {
-                // The members may be past the old version. They have the new one, from which this is repaired.
+            let chain = self.chain();
+            if !chain.has_member(self.target.id) {
+                // A joiner's members may be past the old version. They have the new one, from which this is repaired.
                 self.target.lost_chunks.record(self.id, chunk, false);
-                return Ok(reservation.losing_edges());
+                return Ok((chain.version == began_in).then(|| reservation.losing_edges()));
             }
             if Instant::now() >= deadline || self.target.has_failed() {
                 return Err(Error::Corrupt);
             }
             std::thread::sleep(EDGE_RETRY_INTERVAL);
         }
-        Ok(reservation)
+        Ok(Some(reservation))
     }
 
     fn install(
