@@ -13,6 +13,7 @@
 //! that all become heirs.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
@@ -88,10 +89,17 @@ impl Planner {
         if let [(member, Condition::Intact)] = members[..]
             && chain.members == [member]
             && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
+            && !self.is_stuck(member.target)
         {
             drop_heirs(chain);
         }
         Outcome { waiting, changed: (&chain.members, &chain.heirs) != (&before.0, &before.1) }
+    }
+
+    /// Whether the drive has finished none of its I/O for a whole lease. It could commit nothing without its heirs either,
+    /// and one of them may have to take over.
+    fn is_stuck(&self, target: TargetId) -> bool {
+        Duration::from_micros(self.fleet.targets[&target].report.stalled_us) > self.settings.lease
     }
 
     fn conditions(&self, chain: &ChainRecord) -> Vec<(Membership, Condition)> {
@@ -275,9 +283,11 @@ impl Planner {
                     }
                 }
             }
+            if !chain.has_member(successor) || !self.is_proven(chain, successor) {
+                chain.forget_comparisons();
+            }
             chain.members = vec![self.fleet.membership(successor)];
             chain.joiner = None;
-            chain.forget_comparisons();
             record_departures(chain, &members, !Bug::RecentCopyTrusted.is_on());
             chain.is_suspect = is_suspect;
         }

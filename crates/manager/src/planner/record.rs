@@ -325,7 +325,7 @@ impl ChainRecord {
         entries.for_each(|it| it.was_holder = false);
     }
 
-    /// Call it when a replica takes the chain over, since it may lack what the members had.
+    /// Call it when a replica that may lack what the members had takes the chain over.
     pub(super) fn forget_comparisons(&mut self) {
         self.absentees.iter_mut().filter(|it| it.is_former_holder()).for_each(|it| it.was_holder = true);
     }

@@ -264,6 +264,19 @@ fn heirs_that_have_lost_nothing_take_over_from_a_member_whose_drive_hangs() {
 }
 
 #[test]
+fn a_member_whose_drive_hangs_keeps_its_heirs_although_a_request_waits_for_them() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.set([middle, tail], State::Killed);
+    cluster.run(seconds(8));
+    (cluster.nodes[head].mibps, cluster.nodes[head].is_hung) = ([0; 4], true);
+    cluster.run(seconds(3));
+    cluster.note(head, CHAIN, Note::BlockedByHeirs);
+    cluster.run(seconds(1));
+    [middle, tail].into_iter().for_each(|index| cluster.restart(index));
+    cluster.until(seconds(15), |cluster| cluster.takes_writes(CHAIN) && cluster.memberships(head) == 0);
+}
+
+#[test]
 fn a_former_holder_that_may_have_the_last_copy_cannot_be_forgotten() {
     let (mut cluster, members) = with_members(3);
     cluster.set(0..3, State::Killed);
@@ -305,6 +318,10 @@ fn holders_that_have_no_room_are_compared_all_the_same_and_again_after_the_next_
         assert_eq!(cluster.members(CHAIN), [head]);
         cluster.until(seconds(1), |cluster| cluster.planner.table(0).full_chains.contains(&CHAIN));
     }
+    // A member that has provably lost nothing needs no new comparison, and writes must go on failing.
+    cluster.restart(head);
+    cluster.run(seconds(10));
+    cluster.until(seconds(1), |cluster| cluster.planner.table(0).full_chains.contains(&CHAIN));
     cluster.nodes.iter_mut().for_each(|node| node.lacks_room = false);
     cluster.until_replicated(seconds(10));
     cluster.until(seconds(1), |cluster| cluster.planner.table(0).full_chains.is_empty());
