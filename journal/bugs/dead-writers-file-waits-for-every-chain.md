@@ -8,7 +8,7 @@ synced bytes waited without limit.
 **Cause.** The repair after a lost writer needs a fence on all the file's chains. A fence is a write, and a chain with one copy takes none.
 
 **Fix.** If readers are waiting, and a chain has had one copy for five seconds of the repair, meta fences that one copy. The fence is committed like any write, so every later member has it.
-The file can then be read, although its last chunk cannot be trimmed yet. It cannot grow until that is done.
+The file can then be read. Its next writer [waits for a fence on two copies](fence-on-one-copy-let-late-writes-land.md).
 
 **Cost.** The member's heirs are dropped, as for any write that it commits alone. If it is then destroyed, the chain needs `catena trust`.
 

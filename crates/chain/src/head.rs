@@ -143,7 +143,10 @@ impl Replica {
         let version = Version { chain, sequence: self.per_version.last_sequence + 1 };
         let settled_below =
             self.pending.values().map(|pending| pending.state.version).fold(version, Ord::min);
-        let state = next_state(before.clone(), write, patch, version, self.limits.remembered_writers);
+        let mut state = next_state(before.clone(), write, patch, version, self.limits.remembered_writers);
+        if write.operation == Operation::Fence && !self.chain.takes_writes() {
+            state.mark_as_fence_on_one_copy();
+        }
         self.earlier_writers.record(write.chunk, &before, &state);
         Ok(Decision::New(Stage { chunk: write.chunk, state, base, patch, settled_below }))
     }

@@ -61,7 +61,9 @@ impl Replica {
         // Commits are recorded lazily, so even an orphan may be an acknowledged write that this drive has lost. But
         // an unreconciled replica that is not yet live is an old copy, whose orphan the chain may have dropped long ago.
         let is_unreconciled = self.chain.unreconciled.contains(&joiner.target);
-        if is_unreconciled && have.max(orphan.filter(|_| is_live)) > committed.max(pending) {
+        let wanted_orphan =
+            orphan.filter(|&it| is_unreconciled && is_live && !is_fenced_off(step, chunk, it));
+        if is_unreconciled && have.max(wanted_orphan) > committed.max(pending) {
             return self.send(step, joiner, Message::Behind { nonce, chunk });
         }
         let is_ancestor = |old: &Version| state.as_ref().is_some_and(|it| it.changed_since(*old).is_some());
@@ -98,4 +100,13 @@ impl Replica {
     fn is_fit_source(&self) -> bool {
         self.installing.is_empty() && !self.per_version.broken
     }
+}
+
+/// Whether the chunk's file has been fenced on one copy since `orphan`. The member that took the fence had settled all
+/// of the file's writes that had reached it. The heirs were away and may have staged others, which must not land now.
+///
+/// A fence on two copies does not count. It leaves no heirs behind, and may have followed the loss of acknowledged writes.
+fn is_fenced_off(step: &mut Step, chunk: ChunkId, orphan: Version) -> bool {
+    let fence = step.index.state(ChunkId::fence_of(chunk.inode));
+    fence.is_some_and(|fence| fence.is_fence_on_one_copy() && fence.version > orphan)
 }

@@ -132,6 +132,9 @@ impl Worker<'_> {
         let fence = |&chain: &ChainId| self.fence(chain, began);
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
         fenced.map_err(|error| self.classify(&error))?;
+        if self.accepts_one_copy(began) {
+            return Err(JobError::FencedOneCopy);
+        }
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
         let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
         match self.patch(index, place, operation, &Payload::default()) {
@@ -147,9 +150,13 @@ impl Worker<'_> {
     }
 
     /// Once the job has waited in vain for a second copy, one is enough if readers are waiting too.
+    fn accepts_one_copy(&self, began: Instant) -> bool {
+        self.job.blocks_readers && began.elapsed() >= JOB_TIMEOUT
+    }
+
     fn fence(&self, chain: ChainId, began: Instant) -> Result<(), Error> {
-        let Job { inode, epoch, blocks_readers, .. } = *self.job;
-        let is_urgent = || blocks_readers && began.elapsed() >= JOB_TIMEOUT;
+        let Job { inode, epoch, .. } = *self.job;
+        let is_urgent = || self.accepts_one_copy(began);
         let attempt = |is_urgent: bool| {
             self.on_chain(chain, false, |deadline| {
                 let deadline = if is_urgent { deadline.accepting_one_copy() } else { deadline };

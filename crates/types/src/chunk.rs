@@ -72,6 +72,16 @@ impl ChunkState {
         (is_sane && (base == self.version || !ranges.is_empty())).then_some(ranges)
     }
 
+    /// For a fence that a chain takes on one copy. A fence has no bytes, and so no other use for a history.
+    pub fn mark_as_fence_on_one_copy(&mut self) {
+        self.overwrites = vec![Overwrite { base: Version::default(), range: 0..u32::MAX }];
+    }
+
+    /// For a fence chunk: whether its chain took this version on one copy.
+    pub fn is_fence_on_one_copy(&self) -> bool {
+        !self.overwrites.is_empty()
+    }
+
     /// Whether the history proves that `range` is the same in this version and in `other`. Equal checksums do not:
     /// a record that ends with its own CRC adds nothing to the CRC of its block, whatever it holds.
     pub fn is_unchanged_since(&self, other: Version, range: &Range<u32>) -> bool {

@@ -227,6 +227,27 @@ fn the_only_member_takes_a_fence_once_it_has_no_heirs() {
 }
 
 #[test]
+fn a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy() {
+    for (members, expected) in [(&[2][..], Note::CaughtUp), (&[1, 2], Note::Ahead)] {
+        let mut rig = chain_holding("old");
+        rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+        rig.put((1, 2), CHUNK, "new");
+        rig.network.clear();
+        rig.release();
+        rig.restart(0);
+        rig.publish(members, None, &[]);
+        let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
+        let chunk = ChunkId::fence_of(CHUNK.inode);
+        rig.submit_write(Write { request, chunk, epoch: Epoch(2), floor, operation: Operation::Fence }, "");
+        rig.chain.unreconciled = vec![TargetId(0)];
+        rig.publish(members, Some((0, Live)), &[]);
+        rig.pass(SECOND);
+        // After a fence on two copies, the chain asks this replica only if it has lost acknowledged writes.
+        assert_eq!(rig.notes(0), [expected]);
+    }
+}
+
+#[test]
 fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
     let mut rig = chain_holding("old");
     rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });

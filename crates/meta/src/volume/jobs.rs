@@ -49,6 +49,9 @@ pub enum JobError {
     Stalled,
     /// A repair that blocks readers has fenced all its chains, and then stalled in its trim.
     Untrimmed,
+    /// A repair that blocks readers has fenced all its chains, but some perhaps on one copy. That is enough for readers.
+    /// Such a fence can be lost with its drive, so the next writer waits for another.
+    FencedOneCopy,
     /// A drive of one of the chains is full.
     NoSpace,
     /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
@@ -123,13 +126,15 @@ impl Volume {
             (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
                 self.finish_proposal(inode, !found.is_empty());
+                self.set_needs_fence(inode, false);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
                 // The repair only fenced, which is enough for readers. The next writer waits for the copy.
                 if self.tree.frozen_boundary(inode).is_some() {
                     self.add_taint(inode, Taint::DirtyTail);
                 }
             }
-            (Running::Repair, Err(JobError::Untrimmed)) => {
+            (Running::Repair, Err(error @ (JobError::Untrimmed | JobError::FencedOneCopy))) => {
+                self.set_needs_fence(inode, *error == JobError::FencedOneCopy);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
                 self.add_taint(inode, Taint::DirtyTail);
             }
@@ -183,8 +188,9 @@ impl Volume {
     /// Succeeds once the file's taint is less than `intolerable`. Until then it recalls leases and starts a
     /// repair job.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
-        if intolerable == Taint::DirtyTail && self.tree.inodes[&inode].record.is_restored() {
-            self.update(inode, |record| record.set_detail(false, record.lost()));
+        let needs_fence = self.tree.inodes[&inode].record.is_restored();
+        if intolerable == Taint::DirtyTail && needs_fence && self.tree.taint(inode) == Taint::Clean {
+            self.set_needs_fence(inode, false);
             self.add_taint(inode, Taint::Suspect);
         }
         if self.tree.taint(inode) < intolerable {
@@ -196,7 +202,8 @@ impl Volume {
         // Truncate now, while no client has the layout cached: readers may come back before the job ends.
         self.truncate(inode, size);
         let frozen = self.tree.frozen_boundary(inode);
-        if let Some(boundary) = frozen.filter(|_| self.tree.taint(inode) == Taint::DirtyTail) {
+        let fences_all = needs_fence || self.tree.taint(inode) == Taint::Suspect;
+        if let Some(boundary) = frozen.filter(|_| !fences_all) {
             return Err(self.start_copy(inode, boundary));
         }
         let proposal = self.tree.proposals.get(&inode);
@@ -210,17 +217,25 @@ impl Volume {
         };
         // The trim needs a fence even after a plain truncation, or a deposed leader's trim could land on what
         // is written next.
-        let fence: Vec<_> = match self.tree.taint(inode) {
-            Taint::Suspect if proposal.is_none() => self.tree.inodes[&inode].layout.chains(),
+        let fence: Vec<_> = match proposal {
+            None if fences_all => self.tree.inodes[&inode].layout.chains(),
             _ => trim.iter().map(|(_, place, _)| place.chain).collect(),
         };
         if fence.is_empty() {
+            self.set_needs_fence(inode, false);
             self.change(Change::WriteEpoch { inode, write_epoch: None });
             return Ok(());
         }
         let epoch = self.next_epoch();
         self.start(inode, epoch, Work::Repair { fence, trim }, Running::Repair);
         Err(self.waiters.block(inode))
+    }
+
+    /// Records whether all the file's chains must be fenced before its next write, as after a restore.
+    fn set_needs_fence(&mut self, inode: InodeId, needs_fence: bool) {
+        if self.tree.inodes.get(&inode).is_some_and(|file| file.record.is_restored() != needs_fence) {
+            self.update(inode, |record| record.set_detail(needs_fence, record.lost()));
+        }
     }
 
     /// Trims the file's last chunk, which is frozen, by copying the bytes that it keeps. That needs no fence: nobody
@@ -270,7 +285,7 @@ impl Volume {
 
 fn reported(error: JobError) -> Option<Error> {
     match error {
-        JobError::Stalled | JobError::Untrimmed => None,
+        JobError::Stalled | JobError::Untrimmed | JobError::FencedOneCopy => None,
         JobError::NoSpace => Some(Error::NoSpace),
         JobError::Damaged => Some(Error::Damaged),
     }

@@ -73,6 +73,25 @@ fn a_fenced_file_can_be_read_before_it_is_trimmed_but_cannot_grow() {
 }
 
 #[test]
+fn a_file_that_was_fenced_on_one_copy_is_fenced_again_for_its_next_writer() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    rig.call(A, commit(&owned, 2 * CHUNK, AfterCommit::Keep)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    let read = rig.send(B, acquire(owned.inode, Want::Read));
+    assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER), None);
+    repair(&mut rig);
+    rig.finish(Err(JobError::FencedOneCopy));
+    rig.answer(read).unwrap().unwrap();
+
+    let write = rig.send(B, acquire(owned.inode, Want::Write));
+    assert_eq!(repair(&mut rig), (vec![ChainId(0), ChainId(1)], None));
+    assert!(!rig.jobs[0].blocks_readers && rig.answer(write).is_none());
+    rig.finish(Ok(Layout::default()));
+    assert!(rig.answer(write).is_some() && rig.jobs.is_empty());
+}
+
+#[test]
 fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 3 * CHUNK);
