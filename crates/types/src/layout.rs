@@ -4,7 +4,7 @@
 //! run must exist, so a missing one means lost data. An exception, such as a chunk written around a slow drive, is a
 //! run of one. Runs share their stripes, in memory and when encoded.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,24 @@ impl Run {
         // two rounds' worth of chunks contains a whole one.
         let rounds = if matches!(self.stripe, Stripe::Listed(_)) { 1 } else { 2 };
         self.indexes.clone().take(rounds * self.stripe.width()).map(|index| self.stripe.chain(index))
+    }
+
+    /// Whether one of `chains` holds a chunk of this run. The work depends only on the stripe's stored length.
+    pub fn is_on_any(&self, chains: &BTreeSet<ChainId>) -> bool {
+        let Stripe::Cluster { chains: width, .. } = self.stripe else {
+            return self.chains().any(|chain| chains.contains(&chain));
+        };
+        let width = u64::from(width);
+        let has_any = |numbers: Range<u64>| {
+            chains.range(ChainId(numbers.start as u32)..ChainId(numbers.end as u32)).next().is_some()
+        };
+        // Within a round, the chains follow each other and wrap around. If there is a third round, the second is whole.
+        (self.indexes.start / width..self.indexes.end.div_ceil(width)).take(2).any(|round| {
+            let first = self.indexes.start.max(round * width);
+            let start = u64::from(self.stripe.chain(first).0);
+            let end = start + self.indexes.end.min((round + 1) * width) - first;
+            has_any(start..end.min(width)) || has_any(0..end.saturating_sub(width))
+        })
     }
 
     /// The same chunks in the same places, without the chains that a short run never reaches.
@@ -307,7 +325,7 @@ mod tests {
         };
         let layout: Layout = (0..3000).map(|writer| slice(writer * 7 % 3000)).collect();
         assert!(layout.chunk_count() == 3_600_000 && postcard::to_stdvec(&layout).unwrap().len() < 32);
-        assert_eq!(std::collections::BTreeSet::from_iter(layout.runs()[0].chains()).len(), 30_000);
+        assert_eq!(BTreeSet::from_iter(layout.runs()[0].chains()).len(), 30_000);
     }
 
     #[test]
@@ -322,6 +340,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_run_over_the_cluster_is_on_the_chains_of_its_chunks(start in 0..40_u64, length in 1..30_u64, width in 1..12_u32) {
+            let run = Run { indexes: start..start + length, generation: 1, stripe: Stripe::of_cluster(width, InodeId(7)).unwrap() };
+            for chain in (0..=width).map(ChainId) {
+                prop_assert_eq!(run.is_on_any(&[chain].into()), run.indexes.clone().any(|index| run.place(index).chain == chain));
+            }
+        }
+
         #[test]
         fn a_layout_behaves_like_a_row_for_each_chunk(
             steps in prop::collection::vec((0..40_u64, 1..12_u64, 0..3_u64, 1..6_u32), 0..30),

@@ -1,9 +1,10 @@
 //! Answers operators' questions about files. A search goes a page at a time, so that the volume goes on
 //! serving.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use catena_types::{ChainId, InodeId, Run};
+use catena_types::{ChainId, InodeId};
 use catena_wire::meta::{Error, Kind, Reply, Response, SearchCursor};
 
 use super::Tree;
@@ -12,18 +13,24 @@ use super::paths::{Contents, EntryPosition};
 
 const ENTRIES_PER_PAGE: usize = 20_000;
 const PATH_BYTES_PER_PAGE: usize = 256 << 10;
+/// The most chains that a page looks up, give or take one entry's.
+const LOOKUPS_PER_PAGE: usize = 1 << 20;
 
 impl Tree {
     pub fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
-        let chains = BTreeSet::from_iter(chains);
+        let (chains, lookups) = (BTreeSet::from_iter(chains), Cell::new(0));
         let is_wanted = |file: &Contents| {
-            file.layout.runs().iter().flat_map(Run::chains).any(|chain| chains.contains(&chain))
+            file.layout.runs().iter().any(|run| {
+                lookups.update(|count| count + run.stripe.stored_length());
+                run.is_on_any(&chains)
+            })
         };
         let mut paths = Vec::new();
         let next = self.search(from, |position| {
             let known = paths.len();
             paths.extend(self.paths_at(position, is_wanted).map(|(path, _)| path));
-            paths[known..].iter().map(Vec::len).sum()
+            let is_page_full = lookups.get() >= LOOKUPS_PER_PAGE;
+            if is_page_full { PATH_BYTES_PER_PAGE } else { paths[known..].iter().map(Vec::len).sum() }
         });
         Reply::FilesOnChains { paths, next }
     }
@@ -65,7 +72,8 @@ impl Tree {
         Ok(Reply::Layout { size: file.record.size, layout: for_message(&file.layout), is_being_written })
     }
 
-    /// Visits one page of entries, and returns where the next begins. `visit` returns the bytes that it has found.
+    /// Visits one page of entries, and returns where the next begins. `visit` returns the bytes of the page
+    /// that it has used up.
     fn search(
         &self,
         from: Option<SearchCursor>,

@@ -265,3 +265,19 @@ fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
         (ROOT, LeaseMode::Cached, rig.stat(ROOT).modified)
     );
 }
+
+#[test]
+fn a_page_of_a_survey_is_short_however_many_chunks_and_runs_its_files_have() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    // Looking at each of these chunks would take minutes.
+    let stripe = catena_types::Stripe::of_cluster(1 << 20, inode).unwrap();
+    let run = |it: u64| Run { indexes: it << 21..(it + 1) << 21, generation: it + 1, stripe: stripe.clone() };
+    let bound = (0..100_000).map(run).collect();
+    rig.volume.change(crate::tree::Change::Layout { inode, unbound: 0..0, bound });
+    for name in 0..100 {
+        rig.info(A, Operation::Link { inode, parent: ROOT, name: name.to_string().into() });
+    }
+    let page = rig.ask(Request::FilesOnChains { chains: vec![ChainId(1 << 20)], after: None });
+    assert!(matches!(page, Ok(Reply::FilesOnChains { paths, next: Some(_) }) if paths.is_empty()));
+}
