@@ -7,6 +7,7 @@ use catena_wire::meta::{
     Want,
 };
 
+use super::access::is_guest;
 use super::grants::CallContext;
 use super::journal::Gate;
 use super::waiters::Waiter;
@@ -21,6 +22,8 @@ pub const MAX_WAITING_CALLS: usize = catena_wire::MAX_CALLS / 2;
 const SPARE_PLACES: usize = catena_wire::MAX_CALLS / 8;
 /// Calls are refused as busy while this many bytes of changes wait for the store.
 const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
+/// A guest need never say that its calls are over. They change nothing, so a late copy of one may safely succeed.
+const MAX_FAILURES_OF_GUEST: usize = 64;
 
 impl Volume {
     pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
@@ -80,7 +83,18 @@ impl Volume {
             }
             _ => return,
         };
-        self.session(client).failed.entry(sequence).or_insert(error);
+        if !self.session(client).failed.contains_key(&sequence) {
+            self.record_failure(client, sequence, error);
+        }
+    }
+
+    /// A copy of the call that was delayed on the way must not succeed after this one failed.
+    fn record_failure(&mut self, client: ClientId, sequence: u64, error: Error) {
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        session.failed.insert(sequence, error);
+        if is_guest(client) && session.failed.len() > MAX_FAILURES_OF_GUEST {
+            session.failed.pop_first();
+        }
     }
 
     /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
@@ -143,13 +157,12 @@ impl Volume {
             return self.answer_scheduler(response);
         }
         let gate = self.gate(waiter, &response);
-        let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Err(error) = response
             && !matches!(error, Error::Rejoin { .. } | Error::Busy)
         {
-            // A copy of the call that was delayed on the way must not succeed after this one failed.
-            session.failed.insert(waiter.sequence, error);
+            self.record_failure(waiter.client, waiter.sequence, error);
         }
+        let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Some(ticket) = session.tickets.remove(&waiter.sequence) {
             self.journal.send(gate, Output::Reply(ticket, response));
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, ReadHalf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, FrameHeader, Kind, Outbox};
@@ -28,18 +28,22 @@ pub const LARGE_FRAME_BYTES: usize = 64 << 10;
 /// The memory that a listener allows for the large frames of all unlimited credentials, and again for those of each
 /// limited credentials file.
 pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
+/// The unsent replies that a connection with limited credentials may have without drawing on their budget.
+const OWN_REPLY_BYTES: usize = 256 << 10;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Dispatcher<S, H> {
     handler: Arc<H>,
     budget: Arc<FrameBudget>,
+    reply_budget: Arc<FrameBudget>,
     service: PhantomData<S>,
 }
 
 impl<S, H> Clone for Dispatcher<S, H> {
     fn clone(&self) -> Self {
-        Self { handler: self.handler.clone(), budget: self.budget.clone(), service: PhantomData }
+        let (budget, reply_budget) = (self.budget.clone(), self.reply_budget.clone());
+        Self { handler: self.handler.clone(), budget, reply_budget, service: PhantomData }
     }
 }
 
@@ -48,18 +52,44 @@ struct Body {
     budget: FramePermit,
 }
 
+/// One connection's replies. Its peer decides how long they stay in memory, so those for limited credentials are counted.
+struct Replies {
+    outbox: Outbox,
+    own: Arc<Semaphore>,
+    budget: Arc<FrameBudget>,
+    /// A reply has been dropped, so the connection must end.
+    overflowed: Notify,
+}
+
+impl Replies {
+    async fn send(&self, peer: &Peer, frame: Frame) {
+        let Some(id) = peer.limited_id() else { return self.outbox.push(frame).await };
+        let own = self.own.clone().try_acquire_many_owned(frame.cost()).map(|own| [Some(own), None]);
+        match own.ok().or_else(|| self.budget.try_take(id, frame.cost() as usize)) {
+            Some(permit) => self.outbox.push(frame.holding(permit)).await,
+            None => {
+                warn_at_intervals(&format_args!("credentials {id} have too many unread replies"));
+                self.overflowed.notify_one();
+            }
+        }
+    }
+}
+
 impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     pub fn new(handler: Arc<H>) -> Self {
-        let budget = FrameBudget::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES));
-        Self { handler, budget: budget.into(), service: PhantomData }
+        let budget = || FrameBudget::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES)).into();
+        Self { handler, budget: budget(), reply_budget: budget(), service: PhantomData }
     }
 
     pub async fn serve(self, stream: Stream, peer: Peer) {
         tune_for_control(stream.get_ref().0);
         let (reader, writer) = tokio::io::split(stream);
         let (outbox, outbox_writer) = Outbox::new(S::MAX_FRAME_BYTES);
+        let (own, budget) = (Semaphore::new(OWN_REPLY_BYTES).into(), self.reply_budget.clone());
+        let replies = Arc::new(Replies { outbox, own, budget, overflowed: Notify::new() });
         let outcome = tokio::select! {
-            outcome = self.read(reader, peer, outbox) => outcome,
+            outcome = self.read(reader, peer, &replies) => outcome,
+            () = replies.overflowed.notified() => Ok(()),
             outcome = outbox_writer.write_to(writer) => outcome,
         };
         if let Err(error) = outcome
@@ -69,11 +99,11 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         }
     }
 
-    async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, outbox: Outbox) -> io::Result<()> {
-        let permits = Arc::new(Semaphore::new(MAX_CALLS));
+    async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, replies: &Arc<Replies>) -> io::Result<()> {
+        let (permits, outbox) = (Arc::new(Semaphore::new(MAX_CALLS)), &replies.outbox);
         loop {
             let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await?;
-            let body = self.read_body(&mut stream, &peer, header.length, &outbox).await?;
+            let body = self.read_body(&mut stream, &peer, header.length, outbox).await?;
             match header.kind {
                 Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
                 Kind::Message => {
@@ -84,7 +114,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
                 Kind::Request => match permits.clone().try_acquire_owned() {
                     Ok(permit) => match decode_if_supported(&body.bytes, &peer)? {
                         Some(request) => {
-                            self.start_call(peer, header.call, request, body.budget, permit, outbox.clone())
+                            self.start_call(peer, header.call, request, body.budget, permit, replies.clone())
                         }
                         None => outbox.push(Frame::new(Kind::Unsupported, header.call, &())).await,
                     },
@@ -130,7 +160,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         request: S::Request,
         budget: FramePermit,
         permit: OwnedSemaphorePermit,
-        outbox: Outbox,
+        replies: Arc<Replies>,
     ) {
         let handler = self.handler.clone();
         tokio::spawn(async move {
@@ -139,7 +169,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             if frame.body_bytes() > S::MAX_FRAME_BYTES {
                 frame = Frame::new(Kind::TooLarge, call, &frame.body_bytes());
             }
-            outbox.push(frame).await;
+            replies.send(&peer, frame).await;
             drop(permit);
         });
     }

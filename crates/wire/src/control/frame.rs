@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::frame_budget::FramePermit;
 use crate::Error;
 use crate::encoding::encode_into;
 use crate::error::malformed;
@@ -85,7 +86,7 @@ impl FrameHeader {
     }
 }
 
-pub struct Frame(Vec<u8>);
+pub struct Frame(Vec<u8>, FramePermit);
 
 impl Frame {
     pub fn new(kind: Kind, call: u64, body: &impl Serialize) -> Self {
@@ -96,7 +97,13 @@ impl Frame {
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes[4] = kind as u8;
         bytes[5..HEADER_BYTES].copy_from_slice(&call.to_le_bytes());
-        Self(bytes)
+        Self(bytes, FramePermit::default())
+    }
+
+    /// Keeps `permit` until the frame has been written or dropped.
+    pub fn holding(mut self, permit: FramePermit) -> Self {
+        self.1 = permit;
+        self
     }
 
     pub fn signal(kind: Kind) -> Self {
@@ -112,7 +119,7 @@ impl Frame {
         if bytes <= limit { Ok(self) } else { Err(Error::TooLarge { bytes, limit }) }
     }
 
-    fn cost(&self) -> u32 {
+    pub fn cost(&self) -> u32 {
         (self.0.len() + OVERHEAD_BYTES) as u32
     }
 }

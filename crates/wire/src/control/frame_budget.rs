@@ -1,4 +1,5 @@
-//! The memory for large frames, which a frame holds from its header until it has been handled.
+//! The memory for large frames, which a frame holds from its header until it has been handled. A reply holds it
+//! until it has been sent.
 //!
 //! A sender decides how long that takes, so each limited credentials file has a budget of its own. It is as large as
 //! the one that all unlimited credentials share, since a whole cluster's hosts may use one file.
@@ -39,6 +40,12 @@ impl FrameBudget {
             None => [take(self.unlimited.clone()).await, None],
             Some(id) => [take(self.budget_of(id)).await, take(self.all_limited.clone()).await],
         }
+    }
+
+    /// For a reply, which takes its memory already and so cannot wait.
+    pub fn try_take(&self, id: CredentialsId, length: usize) -> Option<FramePermit> {
+        let take = |budget: Arc<Semaphore>| budget.try_acquire_many_owned(length as u32).ok();
+        Some([Some(take(self.budget_of(id))?), Some(take(self.all_limited.clone())?)])
     }
 
     fn budget_of(&self, id: CredentialsId) -> Arc<Semaphore> {

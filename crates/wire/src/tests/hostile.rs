@@ -173,6 +173,34 @@ fn bad_frames_end_only_their_own_connection() {
 }
 
 #[test]
+fn a_limited_client_that_reads_no_replies_loses_its_connection_and_gets_its_budget_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (scope, path) =
+        (Scope { read: Volumes::All, write: Volumes::NONE }, directory.path().join("limited"));
+    let authority = Authority::create_cluster(directory.path()).unwrap();
+    authority.issue_within(scope, Expiry::after(DAY), &path).unwrap();
+    let [server, client] = [Role::Server.file_in(directory.path()), path]
+        .map(|path| Endpoint::new(Credentials::load(&path).unwrap()));
+    let cluster = Cluster { server, client };
+    let (server, _) = cluster.start();
+    let large = Ask::Repeat("x".repeat(1000), 1000);
+    let body = encoding::encode(&large);
+    let request = [&(body.len() as u32).to_le_bytes()[..], &[0; 9], &body].concat();
+    let ping = [&[0, 0, 0, 0, 5][..], &[0; 8]].concat();
+    runtime().block_on(async {
+        let purpose = Purpose::Control { service: Echo::NAME.into() };
+        let mut stream = dial(&cluster.client, server.address(), purpose).await.unwrap().stream;
+        let _ = stream.write_all(&request.repeat(400)).await;
+        let deadline = soon();
+        while stream.write_all(&ping).await.is_ok() && stream.flush().await.is_ok() {
+            assert!(Instant::now() < deadline, "the server keeps 400 MB of replies");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    eventually(|| cluster.caller(server.address()).call_blocking(&large, TIMEOUT).is_ok());
+}
+
+#[test]
 fn bad_headers_end_only_their_own_lane() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();

@@ -185,3 +185,23 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
     });
     assert!(waited <= 2 * SECOND, "{waited:?}");
 }
+
+#[test]
+fn a_guest_cannot_fill_metas_memory_with_the_errors_of_calls_that_it_never_acknowledges() {
+    let mut rig = Rig::new();
+    let Ok(Reply::Joined(Joined { join_serial, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    for sequence in 1..=1000 {
+        let (operation, withdraw) = (acquire(InodeId(9999), Want::Status), sequence % 2 == 0);
+        let call = Call {
+            client: A,
+            join_serial,
+            sequence,
+            oldest_in_flight: 0,
+            releases: vec![],
+            operation,
+            withdraw,
+        };
+        assert!(rig.post_as_guest(Request::Call(call)).unwrap().is_err());
+    }
+    assert!(rig.volume.sessions.iter().all(|(_, session)| session.failed.len() < 100));
+}
