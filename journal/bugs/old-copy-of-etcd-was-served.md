@@ -16,7 +16,8 @@ clients before it serves. After all of etcd has restarted, new processes write n
 loses its last two seconds and every host and meta leader dies too, nothing is left that knows of them. To close that, each commit would have to wait
 for a write to the drives.
 
-**Cost.** After a power cut, calls wait for all three etcd members, or for `etcdctl member remove`. A meta server does not start before a storage
+**Cost.** After a power cut, calls wait for all three etcd members, or for `etcdctl member remove`. So they do if etcd's leader dies together with
+every manager and meta server, because any election in etcd looks like a restart. A meta server does not start before a storage
 server has reported, and waits up to 2 s for the rest. If a host died with the meta servers, reads wait up to 3 s after their restart. While a volume
 changes, each drive rewrites one small file a second. Each election takes one more commit. There are two new requests, new fields in heartbeats and
 grants, a new file on each drive and new keys in the store, all of which the previous release ignores.

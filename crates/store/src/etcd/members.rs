@@ -104,7 +104,7 @@ fn warn_of_missing(urls: &[&str], compared: &Answers) {
     let missing = urls.iter().zip(compared).filter(|(_, answer)| answer.is_none());
     let missing = Vec::from_iter(missing.map(|(&url, _)| url)).join(", ");
     tracing::warn!(
-        "etcd has restarted, and its member at {missing} has not returned. It may have writes that the others lost, so \
+        "etcd may have restarted, and its member at {missing} has not returned. It may have writes that the others lost, so \
          this server waits. Start that member, or if it is gone for good, run 'etcdctl member remove' on it. If it \
          runs and does not answer, see 'Recover etcd from one member' in operations.md"
     );
