@@ -73,6 +73,6 @@ A review found holes behind requests that no target made. Inputs may now have 4,
 - Whether a request is allowed, or holds others up. A target notices only a panic, a hang or exhausted memory.
 - Whatever depends on the kernel's caches or on `/proc`, since `fuse` has no kernel.
 - The pages of the index and of the embedded store, which are redb's. A forged page with a true checksum can panic it: see [the chunk index](chunk-index.md).
-- A volume's log whose changes decode, but make no sense together, such as an entry that leads to no inode. It loads, and [can stop the leader](bugs/senseless-log-stops-each-meta-leader.md).
+- A volume's log whose changes decode, but make no sense together, such as an entry that leads to no inode. It loads, and [only a unit test covers what the leader does then](bugs/senseless-log-stops-each-meta-leader.md).
 - Overflow in the manager and the drive, which only servers' own numbers reach. It wraps there, as in a release build; everywhere else it is a finding.
 - A client that is answered by a hostile server. Responses are decoded, but not acted on.

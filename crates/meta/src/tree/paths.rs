@@ -90,7 +90,7 @@ impl Tree {
     }
 
     pub(super) fn path_within(&self, max_bytes: usize, directory: InodeId, name: &[u8]) -> Name {
-        let above = |&(directory, _): &(InodeId, &[u8])| self.inodes[&directory].record.position();
+        let above = |&(directory, _): &(InodeId, &[u8])| self.inodes.get(&directory)?.record.position();
         join_upwards(max_bytes, std::iter::successors(Some((directory, name)), above).map(|(_, name)| name))
     }
 

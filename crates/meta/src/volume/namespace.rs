@@ -89,10 +89,16 @@ impl Tree {
         }
     }
 
+    /// Whether the entry leads to a linked inode of its kind. Only in a damaged log does it not.
+    pub(super) fn is_intact(&self, inode: InodeId, kind: Kind) -> bool {
+        self.record(inode).is_ok_and(|record| record.kind == kind && record.links > 0)
+    }
+
     /// Whether a linked directory is `ancestor`, or lies below it.
     pub(super) fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
-        let above = |inode: &InodeId| self.inodes[inode].record.position().map(|(parent, _)| parent);
-        std::iter::successors(Some(directory), above).any(|inode| inode == ancestor)
+        let above = |inode: &InodeId| self.inodes.get(inode)?.record.position().map(|(parent, _)| parent);
+        // In a damaged log, directories may form a cycle.
+        std::iter::successors(Some(directory), above).take(self.inodes.len()).any(|inode| inode == ancestor)
     }
 
     fn find_checked(&self, (directory, name): Path) -> Result<Option<Listed<'_>>, Error> {
@@ -188,7 +194,9 @@ impl Volume {
         let is_durable = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
         let mut end = from;
         let entries = self.tree.listed_from(directory, from).take(count as usize);
-        let settled = entries.inspect(|entry| end = entry.cookie + 1).filter(|entry| is_durable(entry.inode));
+        let settled = entries
+            .inspect(|entry| end = entry.cookie + 1)
+            .filter(|entry| is_durable(entry.inode) && self.tree.is_intact(entry.inode, entry.kind));
         (settled.map(|entry| (entry.name.to_vec(), entry.inode)).collect(), end)
     }
 
@@ -398,6 +406,7 @@ impl Volume {
     fn movable(&self, path: Path) -> Result<Option<(InodeId, Kind)>, Error> {
         match self.tree.find_checked(path)? {
             Some(entry) if !self.is_local(entry.inode) => Err(Error::VolumeRoot),
+            Some(entry) if !self.tree.is_intact(entry.inode, entry.kind) => Err(Error::Damaged),
             found => Ok(found.map(|entry| (entry.inode, entry.kind))),
         }
     }

@@ -48,7 +48,10 @@ impl Volume {
             self.set_locks(inode, Vec::new());
         }
         self.change(Change::Snapshot { id, snapshot: Some(Snapshot { is_deleted: true, ..snapshot }) });
-        self.set_entry((container, name), None);
+        // Only a damaged log lacks the entry.
+        if self.tree.find(container, name).is_some() {
+            self.set_entry((container, name), None);
+        }
         if is_last {
             let (cookie, _) = self.tree.find(directory, SNAPSHOTS_DIRECTORY).expect("it was just found");
             self.change(Change::Entry { directory, cookie, link: None });

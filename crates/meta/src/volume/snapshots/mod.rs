@@ -60,6 +60,8 @@ impl Tree {
             Err(Error::NotFound)
         } else if record.uid != by.uid && !by.has_cap_fowner {
             Err(Error::MayNotSnapshot)
+        } else if self.container_of(directory).is_some_and(|it| !self.is_intact(it, Kind::Directory)) {
+            Err(Error::Damaged)
         } else {
             Ok(())
         }

@@ -2,8 +2,10 @@
 
 use catena_wire::meta::{Lock, LockKind};
 
+use super::snapshots::{create_snapshot, delete_snapshot, remove, rename};
 use super::*;
-use crate::tree::{Change, HeldLock, WriteEpoch};
+use crate::tree::{Change, Detail, HeldLock, Record, WriteEpoch};
+use crate::volume::garbage::ORPHAN_GRACE;
 
 const NOTHING: InodeId = InodeId(9999);
 
@@ -45,13 +47,89 @@ fn a_new_leader_drops_the_writers_and_locks_that_refer_to_nothing_and_fences_the
     );
 }
 
-// Known issue: senseless-log-stops-each-meta-leader
 #[test]
-#[should_panic(expected = "the inode exists")]
-fn a_directory_entry_that_leads_to_nothing_does_not_stop_the_leader() {
+fn a_directory_entry_that_leads_to_nothing_gives_an_error_and_spares_its_neighbours() {
     let mut rig = Rig::new();
-    let inode = rig.make(ROOT, "file", Kind::File);
+    let [_, inode] = ["neighbour", "file"].map(|name| rig.make(ROOT, name, Kind::File));
     fail_over_after(&mut rig, vec![Change::Inode { inode, record: None }]);
-    let _ = rig.lookup(ROOT, "file");
-    let _ = rig.call(A, unlink("file"));
+    assert_eq!(rig.lookup(ROOT, "file"), Err(Error::Stale));
+    assert_eq!(rig.call(A, unlink("file")), Err(Error::Damaged));
+    assert!(rig.call(A, look_ahead(ROOT, "neighbour")).is_ok());
+}
+
+fn look_ahead(parent: InodeId, name: &str) -> Operation {
+    Operation::LookupWithPrefetch {
+        parent,
+        name: name.into(),
+        expected_cookie: 0,
+        ahead: 9,
+        scan_cursor: Some(0),
+    }
+}
+
+/// `/top/middle/bottom/file`, with a snapshot of `top`.
+fn nested_directories() -> Rig {
+    let mut rig = Rig::with_snapshots();
+    rig.make_written("file", 10);
+    let top = rig.make(ROOT, "top", Kind::Directory);
+    let bottom =
+        ["middle", "bottom"].iter().fold(top, |parent, name| rig.make(parent, name, Kind::Directory));
+    rig.call(A, rename((ROOT, "file"), (bottom, "file"))).unwrap();
+    rig.call(A, create_snapshot(top, "old")).unwrap();
+    rig
+}
+
+/// Changes, each of which damages one inode or one entry.
+fn flaws(rig: &Rig) -> Vec<Change> {
+    let (tree, mut flaws) = (&rig.volume.tree, Vec::new());
+    for (inode, stored) in tree.inodes.iter() {
+        let record = || stored.record.clone();
+        let within = |parent| Some(Box::new(Detail::Position { parent, name: "name".into() }));
+        let records = [
+            Record { links: 0, ..record() },
+            Record { links: 1, ..record() },
+            Record { kind: Kind::File, ..record() },
+            Record { kind: Kind::Directory, ..record() },
+            Record { detail: None, ..record() },
+            Record { detail: within(inode), ..record() },
+            Record { detail: within(NOTHING), ..record() },
+        ];
+        flaws.extend(
+            records.map(Some).into_iter().chain([None]).map(|record| Change::Inode { inode, record }),
+        );
+    }
+    flaws.extend(tree.entries.keys().map(|&(directory, cookie)| Change::Entry {
+        directory,
+        cookie,
+        link: None,
+    }));
+    flaws
+}
+
+#[test]
+fn no_flaw_in_one_inode_or_entry_stops_the_leader() {
+    let intact = nested_directories();
+    let mut calls = vec![];
+    for (&(parent, _), link) in &intact.volume.tree.entries {
+        let (name, inode) = (str::from_utf8(&link.name).unwrap(), link.inode);
+        calls.extend([
+            look_ahead(parent, name),
+            acquire(inode, Want::Own),
+            create(inode, "new", new_inode(Kind::Directory)),
+            create_snapshot(inode, "new"),
+            delete_snapshot(inode, "old"),
+            rename((parent, name), (ROOT, "moved")),
+            rename((ROOT, "top"), (inode, "moved")),
+            remove(parent, name, link.kind == Kind::Directory),
+        ]);
+    }
+    for (flaw, call) in flaws(&intact).iter().flat_map(|flaw| calls.iter().map(move |call| (flaw, call))) {
+        let mut rig = nested_directories();
+        fail_over_after(&mut rig, vec![flaw.clone()]);
+        rig.pass(2 * ORPHAN_GRACE);
+        rig.ask(Request::FilesOnChains { chains: vec![ChainId(0)], after: None }).unwrap();
+        let ticket = rig.send(A, call.clone());
+        assert!(rig.wait(ticket, ORPHAN_GRACE).is_some(), "{call:?} waits after {flaw:?}");
+        rig.pass(2 * ORPHAN_GRACE);
+    }
 }

@@ -16,7 +16,7 @@ pub fn delete_snapshot(directory: InodeId, name: &str) -> Operation {
     Operation::DeleteSnapshot { directory, name: name.into(), requester: Requester::ROOT }
 }
 
-fn remove(parent: InodeId, name: &str, directory: bool) -> Operation {
+pub fn remove(parent: InodeId, name: &str, directory: bool) -> Operation {
     Operation::Remove {
         parent,
         name: name.into(),
@@ -26,7 +26,7 @@ fn remove(parent: InodeId, name: &str, directory: bool) -> Operation {
     }
 }
 
-fn rename((parent, name): (InodeId, &str), (new_parent, new_name): (InodeId, &str)) -> Operation {
+pub fn rename((parent, name): (InodeId, &str), (new_parent, new_name): (InodeId, &str)) -> Operation {
     let (name, new_name, mode) = (name.into(), new_name.into(), RenameMode::Replace);
     Operation::Rename { parent, name, new_parent, new_name, mode, requester: Requester::ROOT }
 }
