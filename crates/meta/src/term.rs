@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::log::Writer;
 use crate::tree::Tree;
-use crate::volume::{Job, Output, Settings, TICK, Ticket, Time, Volume};
+use crate::volume::{Job, OnProgress, Output, Settings, TICK, Ticket, Time, Volume};
 use crate::witnesses::{WITNESS_WAIT, Witnesses};
 use crate::worker;
 
@@ -87,7 +87,9 @@ impl Term {
     ) -> Arc<Self> {
         let awaits_witnesses = AtomicBool::new(!leader.saw_predecessor());
         let durable_revision = log.revision().into();
-        let volume = Volume::new(settings, leader.term(), tree, log, now());
+        let mut volume = Volume::new(settings, leader.term(), tree, log, now());
+        let working = leader.clone();
+        volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
         let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
         Arc::new(Self {
             leader,

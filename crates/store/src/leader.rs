@@ -123,10 +123,15 @@ impl Leader {
     /// locks that every request needs.
     pub async fn renew_while_working(&self, step: impl Fn()) -> Infallible {
         loop {
-            *self.progress.0.lock() = Some(Moment::now());
+            self.record_progress();
             tokio::time::sleep(RENEWAL_INTERVAL).await;
             step();
         }
+    }
+
+    /// For work that keeps those locks for long, and is not stuck.
+    pub fn record_progress(&self) {
+        *self.progress.0.lock() = Some(Moment::now());
     }
 
     pub fn is_deposed(&self) -> bool {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Moment};
 use catena_wire::meta::{
     Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Want,
 };
@@ -92,7 +92,8 @@ impl Volume {
         let hold = self.leases.get(info.inode, client).copied().unwrap_or_default();
         if matches!(hold.mode, LeaseMode::Owned(_)) && !hold.mode_recalled {
             self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
-            info.grant = Some((hold.mode, for_message(&self.tree.inodes[&info.inode].layout)));
+            info.grant =
+                Some((hold.mode, self.layout_to_send(info.inode, &self.tree.inodes[&info.inode].layout)));
             info.quota_grant = self.top_up_quota_grant(info.inode, 0);
             info.frozen_below = self.tree.frozen_below(info.inode);
         }
@@ -343,7 +344,7 @@ impl Volume {
             attributes: self.attributes(inode, &stored.record),
             target: stored.record.target(),
             names,
-            grant: mode.map(|mode| (mode, for_message(&stored.layout))),
+            grant: mode.map(|mode| (mode, self.layout_to_send(inode, &stored.layout))),
             quota_grant,
             is_immutable: false,
             frozen_below: mode
@@ -356,6 +357,16 @@ impl Volume {
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             is_owner_synced: self.sync_state(inode).is_owner_synced,
         }
+    }
+
+    /// Every host may ask for one file at once, so a large layout is prepared only for the first.
+    pub(super) fn layout_to_send(&self, inode: InodeId, layout: &Layout) -> Layout {
+        if layout.runs().len() <= MAX_UNASKED_RUNS {
+            return for_message(layout);
+        }
+        let mut last = self.last_layout_sent.borrow_mut();
+        last.take_if(|(other, _)| *other != inode);
+        last.get_or_insert_with(|| (inode, for_message(layout))).1.clone()
     }
 
     /// Records the hold that an inode's information makes. Returns whether it comes with a names lease.

@@ -57,11 +57,12 @@ mod tests;
 mod waiters;
 mod writing;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
-use catena_types::{Epoch, FormatLevel, InodeId, Moment};
+use catena_types::{Epoch, FormatLevel, InodeId, Layout, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
@@ -164,6 +165,16 @@ impl From<Error> for AttemptError {
 /// The result of one attempt at a call, or at a step of it.
 type Attempt<T = ()> = Result<T, AttemptError>;
 
+/// Called after each attempt at a waiting call. Thousands of calls can be woken at once, and a leader that is working through
+/// them must not be taken for stuck.
+pub struct OnProgress(pub Box<dyn Fn() + Send>);
+
+impl std::fmt::Debug for OnProgress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("OnProgress")
+    }
+}
+
 /// One volume's state and all decisions about it, for the length of one leader's term.
 ///
 /// `tree` is the durable state. The other parts live only in memory, and a new leader rebuilds them or starts
@@ -205,6 +216,9 @@ pub struct Volume {
     view_pages: snapshots::ViewPages,
     deletion: Option<Deletion>,
     scheduler: Scheduler,
+    /// The large layout that was granted last, as it was sent, unless any layout has changed since.
+    last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
+    pub on_progress: OnProgress,
 }
 
 impl Volume {
@@ -238,6 +252,8 @@ impl Volume {
             view_pages: Default::default(),
             deletion: None,
             scheduler: Scheduler::default(),
+            last_layout_sent: RefCell::default(),
+            on_progress: OnProgress(Box::new(|| ())),
         };
         if volume.tree.inodes.is_empty() {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
@@ -398,6 +414,7 @@ impl Volume {
                 for waiter in self.waiters.unpark(inode) {
                     self.waiters.uncount(&waiter);
                     self.attempt(waiter, None);
+                    (self.on_progress.0)();
                 }
                 if self.backlogs.is_pending(inode) {
                     self.backlogs.schedule(inode);
@@ -415,6 +432,9 @@ impl Volume {
     fn change(&mut self, change: Change) {
         if !self.tree.snapshots.table.is_empty() {
             self.preserve_before(&change);
+        }
+        if matches!(change, Change::Layout { .. }) {
+            self.last_layout_sent.take();
         }
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, InodeInfo, Kind, LeaseMode, PagedView, Serial, ViewPage, Want};
 
-use crate::tree::for_message;
 use crate::volume::Volume;
 use crate::volume::grants::{MAX_UNASKED_RUNS, attributes, pairs};
 
@@ -88,7 +87,7 @@ impl Volume {
             attributes: attributes(view.record, view.layout.chunk_count(), 0),
             target: view.record.target(),
             names: true,
-            grant: sends_layout.then(|| (LeaseMode::Cached, for_message(view.layout))),
+            grant: sends_layout.then(|| (LeaseMode::Cached, self.layout_to_send(inode, view.layout))),
             quota_grant: 0,
             is_immutable: true,
             frozen_below: view.snapshot.frozen_below,
