@@ -216,8 +216,7 @@ impl Volume {
         }
         // An old client stops when the manager tells it the level, but it may be cut off from the manager. `Forbidden`
         // is an error that it can decode.
-        if self.tree.format_level.allows(Feature::Snapshots)
-            && !session.newest_level.allows(Feature::Snapshots)
+        if self.tree.format_level.allows(Feature::Snapshots) && session.newest_level < self.tree.format_level
         {
             return Err(Error::Forbidden.into());
         }

@@ -334,3 +334,11 @@ fn one_user_cannot_take_all_of_a_volumes_schedules() {
     };
     assert_eq!([7, 8, 0].map(&mut take_all_as), [480, 240, 304]);
 }
+
+#[test]
+fn a_client_that_would_read_lost_bytes_as_zeros_is_refused_once_they_can_be_stored() {
+    let mut rig = Rig::with_snapshots();
+    let inode = rig.make_written("file", 1);
+    rig.volume.session(B).newest_level = FormatLevel(3);
+    assert_eq!(rig.call(B, acquire(inode, Want::Read)), Err(Error::Forbidden));
+}
