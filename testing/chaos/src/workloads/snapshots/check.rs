@@ -84,7 +84,8 @@ pub fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
     let mut violations = Vec::from_iter(restored.values().filter_map(|calls| check_restored(calls)));
     for &call in calls.iter().filter(|call| call.answered()) {
         violations.extend(check_alone(call));
-        if let Some(name) = in_tree(&call.path).filter(|_| shows_state(call)) {
+        if let Some(name) = in_tree(&call.path).filter(|name| shows_state(call) && !is_left_by_restore(name))
+        {
             violations.extend(windows(history, &changes, name, call, call).err());
         }
         let Some((root, name)) = split(&call.path) else { continue };
@@ -124,6 +125,11 @@ pub fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         snapshots.filter_map(|(it, reads)| check_snapshot(history, &changes, it.create, reads).err()),
     );
     violations
+}
+
+/// A restore that is killed leaves its private directory behind, with contents that no recorded call has made.
+fn is_left_by_restore(name: &str) -> bool {
+    name.split('/').any(|part| part.starts_with(".catena-restore-"))
 }
 
 fn shows_state(call: &Call) -> bool {
@@ -284,5 +290,15 @@ mod tests {
         assert_eq!(showing(&sketch, "first", 4).verdict(check), "");
         sketch.through(file, READ, Reply::Runs(runs(&[(4, 8)])));
         assert!(sketch.verdict(check).contains("did not hold"));
+    }
+
+    #[test]
+    fn only_a_restores_private_directory_may_hold_names_that_no_call_has_made() {
+        for (directory, violations) in [("names/.catena-restore-1f", 0), ("names", 1)] {
+            let names = Reply::Names(vec!["0".into()]);
+            let history =
+                Sketch::default().and(0, &format!("{TREE}/{directory}"), Request::List, names).history();
+            assert_eq!(check(&history, &Vec::from_iter(&history.calls)).len(), violations);
+        }
     }
 }
