@@ -442,3 +442,37 @@ fn a_hundred_hosts_can_share_one_limited_credentials_file() {
     });
     assert_eq!(site.owner.getattr(site.files[2]).unwrap().size as usize, CONTENTS.len() + 100 * record.len());
 }
+
+/// Joins with a position that the volume has never reached. Returns whether its leader still serves.
+fn survives_a_false_witness(raw: &Raw, volume: VolumeId) -> bool {
+    let session = raw.join(volume);
+    let join = meta::Join {
+        client: session.client,
+        floor: Some(session.joined),
+        claims: vec![],
+        appends: vec![],
+        is_last_page: true,
+        predecessors: Vec::new(),
+        newest_level: catena_types::FormatLevel::NEWEST,
+    };
+    let honest = session.ask(meta::Request::JoinAsWitness { join: join.clone(), seen: None });
+    let Ok(Reply::Positioned { mut position, .. }) = honest else { panic!("{honest:?}") };
+    (position.term_id, position.lineage.revision) = (!position.term_id, u64::MAX);
+    let _ =
+        session.caller.call_blocking(&meta::Request::JoinAsWitness { join, seen: Some(position) }, TIMEOUT);
+    matches!(session.caller.call_blocking(&meta::Request::Usage, TIMEOUT), Ok(Ok(_)))
+}
+
+#[test]
+fn a_reader_cannot_stop_a_volume_by_claiming_to_have_seen_later_changes() {
+    let site = Site::up();
+    assert!(survives_a_false_witness(&site.raw(&["--read=1"]), VolumeId(1)));
+}
+
+// Known issue: writer-can-have-its-volumes-store-refused
+#[test]
+#[should_panic(expected = "the volume has stopped")]
+fn a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes() {
+    let site = Site::up();
+    assert!(survives_a_false_witness(&site.raw(&["--write=1"]), VolumeId(1)), "the volume has stopped");
+}
