@@ -18,6 +18,7 @@ the last, and a recall waits for that for up to 5 s. Still open, for calls of ov
   then take turns, and each long read would stop the writers.
 
 **Cost.** Hosts with a kernel before Linux 6.13 need the setting before they next mount. A long append to a shared file recalls the other hosts' leases.
+If its caller is killed between two parts while another process keeps the descriptor open, the next recall waits the full 5 s.
 
 **Test.** `test_an_append_of_20_mib_is_stored_in_one_piece`, `test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start` and
 `test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start` in `testing/regressions/test_write_guarantees.py`.
