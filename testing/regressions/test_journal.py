@@ -1,7 +1,8 @@
-"""The tests that are expected to fail, and the open bugs in journal/bugs, must match one another."""
+"""The expected failures, the open bugs in journal/bugs and the README's known issues must match."""
 
 import os
 import re
+import runpy
 from pathlib import Path
 
 from harness.sandbox import REPOSITORY
@@ -48,3 +49,14 @@ def test_every_open_bug_has_a_mark_or_says_why_no_test_can_show_it():
         slug for slug, text in open_entries().items() if not re.search(r"\*\*Test\.\*\* None\b.{20}", text)
     }
     assert sorted(testable - marked_slugs()) == []
+
+
+def test_the_readme_names_exactly_the_open_bugs():
+    known_issues = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", known_issues)) == open_entries().keys()
+
+
+def test_the_index_is_current(capsys):
+    runpy.run_path(str(REPOSITORY / "scripts/index-bugs"))
+    index = (REPOSITORY / "journal/bugs/README.md").read_text()
+    assert index == capsys.readouterr().out, "run scripts/index-bugs >journal/bugs/README.md"
