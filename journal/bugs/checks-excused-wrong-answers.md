@@ -12,7 +12,7 @@ Only an unsynced write excuses a failed read. The model test of snapshots has it
 has a test again. None of this uncovered a bug.
 
 Still open: the races pass the few rounds in a hundred that have too many orders to search, and only count them. CI runs chaos with `--ignore-stalls`, because its
-machine is too busy to keep time, and leaves out `many_more_crashes`. The simulator has no `abandon` or restore.
+machine is too busy to keep time, and leaves out `many_more_crashes`. The simulator has no restore.
 
 **Test.** None for what is open, which is itself a lack of checks. For the rest, `a_short_silence_excuses_no_error` and `a_woken_host_must_not_read_its_old_buffer` in
 `testing/chaos`, and `a_large_append_does_not_follow_one_that_is_lost` in `crates/catena/tests/files/leases.rs`.
