@@ -126,8 +126,10 @@ pub struct Call {
     pub host: String,
     /// Its host may have been silent past its lease, or have crashed.
     pub is_frail: bool,
-    /// Its host is frail only because its serving process is killed.
+    /// Its host's serving process is killed.
     pub may_crash: bool,
+    /// Besides those crashes, its host may have been silent past its lease.
+    pub is_also_silenced: bool,
     /// Its caller was killed before it returned.
     pub was_killed: bool,
     pub thread: usize,
@@ -149,7 +151,12 @@ impl Request {
 impl Call {
     /// Whether its host may have been silent past its lease.
     pub fn may_expire(&self) -> bool {
-        self.is_frail && !self.may_crash
+        self.is_frail && !self.only_crashes()
+    }
+
+    /// Whether its host is frail only because its serving process is killed.
+    pub fn only_crashes(&self) -> bool {
+        self.may_crash && !self.is_also_silenced
     }
 
     pub fn errno(&self) -> Option<i32> {

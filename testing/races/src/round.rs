@@ -151,6 +151,7 @@ impl<'a> Racer<'a> {
             host: self.host.name.clone(),
             is_frail: self.host.is_frail,
             may_crash: self.host.may_crash,
+            is_also_silenced: self.host.is_also_silenced,
             was_killed: killer.is_raised(),
             thread: self.thread,
             inode,

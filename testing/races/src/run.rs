@@ -217,6 +217,7 @@ impl Stage {
                 access: Access::Library(client),
                 is_frail,
                 may_crash: false,
+                is_also_silenced: false,
                 killer: Default::default(),
             })
         };
@@ -228,11 +229,13 @@ impl Stage {
                 access,
                 is_frail: false,
                 may_crash: false,
+                is_also_silenced: false,
                 killer: Default::default(),
             })
         };
         let mut sturdy: Vec<_> = lab.mounts().into_iter().zip(0..).map(mount).collect::<Result<_>>()?;
-        let make_frail = |mount| Ok(Host { is_frail: true, may_crash: config.has(Fault::Crash), ..mount });
+        let (may_crash, is_also_silenced) = (config.has(Fault::Crash), config.has(Fault::Expiry));
+        let make_frail = |mount| Ok(Host { is_frail: true, may_crash, is_also_silenced, ..mount });
         let frail_mount = sturdy.pop_if(|_| config.has_frail_mount()).map(make_frail);
         for index in 0..config.libraries {
             sturdy.push(library(format!("library-{index}"), address(config.mounts + index), false)?);
@@ -245,6 +248,7 @@ impl Stage {
                     access,
                     is_frail: false,
                     may_crash: false,
+                    is_also_silenced: false,
                     killer: Default::default(),
                 });
             }

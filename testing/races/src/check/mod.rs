@@ -12,7 +12,7 @@
 //! A frail host may also lose its locks. No change that it makes under a lock may then take effect after another host has
 //! been granted that lock. A change that fails takes effect before its call returns or never, and with `EINTR` never.
 //!
-//! A host that is frail because it crashes is held to more: it keeps its locks, and its calls that change nothing never
+//! A host that is frail only because it crashes is held to more: it keeps its locks, and its calls that change nothing never
 //! fail, except reads of a file whose writes it may have lost. A change that fails there may have taken effect, but only
 //! before the call returned.
 
@@ -172,8 +172,8 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
         {
             true
         }
-        (Request::Read(_), libc::EIO) if call.may_crash => follows_unsynced_write(call, calls),
-        (request, libc::EIO | libc::ESTALE) if call.may_crash => !survives_a_crash(request),
+        (Request::Read(_), libc::EIO) if call.only_crashes() => follows_unsynced_write(call, calls),
+        (request, libc::EIO | libc::ESTALE) if call.only_crashes() => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,
         (_, libc::EINTR) => call.was_killed,
         (Request::Open(_, opening), libc::ENOENT) => !opening.create,
@@ -202,7 +202,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
         (&Request::Peek(at), Answer::Cells(cells))
-            if cells.is_empty() && call.may_crash && !follows_unsynced_write(call, calls) =>
+            if cells.is_empty() && call.only_crashes() && !follows_unsynced_write(call, calls) =>
         {
             vec![contents::Step::Peek(at, 0)]
         }

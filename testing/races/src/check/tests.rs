@@ -12,6 +12,7 @@ fn call(thread: usize, time: Range<u64>, request: Request, answer: Answer) -> Ca
         host,
         is_frail: false,
         may_crash: false,
+        is_also_silenced: false,
         was_killed: false,
         thread,
         inode: Some(7),
@@ -146,6 +147,7 @@ fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_
     assert!(is_explained(SMALL, &history(true, true)) && is_explained(SMALL, &history(false, false)));
     assert!(!is_explained(SMALL, &history(true, false)));
     assert!(!is_explained(SMALL, &[failed(0..1, Request::Read(0..8))]));
+    assert!(is_explained(SMALL, &[Call { is_also_silenced: true, ..failed(0..1, Request::Read(0..8)) }]));
     let after_sync = |synced| [write(0, 0..1, 0, 1..2), synced, failed(4..5, Request::Read(0..8))];
     assert!(is_explained(SMALL, &after_sync(failed(2..3, Request::Sync))));
     assert!(!is_explained(SMALL, &after_sync(call(0, 2..3, Request::Sync, Answer::Done))));

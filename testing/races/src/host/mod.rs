@@ -24,8 +24,10 @@ pub struct Host {
     pub access: Access,
     /// Faults may silence it for longer than its lease, or crash it.
     pub is_frail: bool,
-    /// It is a frail mount whose serving process is killed. Its lease never runs out.
+    /// It is a frail mount whose serving process is killed. Its lease never runs out, unless it is also silenced.
     pub may_crash: bool,
+    /// Besides its crashes, faults silence it for longer than its lease.
+    pub is_also_silenced: bool,
     /// What cuts short the changes that a library host has in progress, as the death of their callers would.
     pub killer: Mutex<Interrupt>,
 }
