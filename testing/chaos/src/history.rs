@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -234,6 +235,9 @@ pub struct Timeline {
     /// How many upgrades of a mount ran without a crash. They excuse nothing, so their times do not matter.
     #[serde(default)]
     pub upgrades: usize,
+    /// When each mount may have run the previous release, which promises less.
+    #[serde(default)]
+    pub old_mounts: Vec<(u16, Range<Time>)>,
     /// When everything was killed.
     pub crash: Time,
     /// Every action, for people.
@@ -385,6 +389,12 @@ impl Timeline {
     /// The hits that excuse an error, a lost lock or a lost write. A short silence excuses only waiting.
     pub fn losses_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
         self.hits_during(host, from, until).filter(|hit| hit.may_cost_session())
+    }
+
+    /// Whether the call's mount may have run the previous release during the call.
+    pub fn was_old_during(&self, call: &Call) -> bool {
+        let overlaps = |time: &Range<Time>| time.start <= call.end && call.start <= time.end;
+        self.old_mounts.iter().any(|(host, time)| *host == call.host && overlaps(time))
     }
 
     pub fn crashes_of(&self, host: u16) -> impl Iterator<Item = &ProcessCrash> {

@@ -54,6 +54,9 @@ pub struct Script {
     pub has_twins: bool,
     /// The mounts can inspect their callers, so no call is ambiguous, and `EINTR` is an error like any other.
     pub sees_callers: bool,
+    /// Some mounts may run the previous release.
+    #[serde(default)]
+    pub has_old_mounts: bool,
     /// None where the recorder may not manage the cluster, or the cluster may be too old for snapshots.
     pub operator: Option<Operator>,
 }
@@ -61,7 +64,16 @@ pub struct Script {
 impl Script {
     pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
         let (workloads, has_twins) = (load.workloads.clone(), load.python.is_some());
-        Self { roots, spared, seed, workloads, has_twins, sees_callers: false, operator: None }
+        Self {
+            roots,
+            spared,
+            seed,
+            workloads,
+            has_twins,
+            sees_callers: false,
+            has_old_mounts: false,
+            operator: None,
+        }
     }
 
     pub fn chosen(&self) -> Vec<&'static Workload> {
