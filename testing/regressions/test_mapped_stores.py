@@ -291,6 +291,34 @@ def test_a_store_to_bytes_that_another_host_has_added_is_saved(lab):
     expect(found == b"stored", f"the file has {found}")
 
 
+GROWING_CALLS = {
+    "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, PAGE),
+    "ftruncate": lambda descriptor: os.ftruncate(descriptor, 2 * PAGE),
+    "fchmod": lambda descriptor: os.fchmod(descriptor, 0o600),
+}
+
+
+@pytest.mark.parametrize("call", GROWING_CALLS)
+def test_a_new_size_zeroes_none_of_another_hosts_bytes_in_a_page_that_is_being_read(lab, call):
+    lab.up()
+    for number in range(50):
+        here, there = lab.paths(f"file-{number}")
+        write_file(here, b"a" * 100)
+        descriptor = opened(here)
+        mapping = Mapping(descriptor, PAGE)
+        os.pwrite(opened(there), b"b" * PAGE, 0)
+        lab.signal(signal.SIGSTOP, "mount-1")
+        load, growth = in_thread(mapping.load, 100, 1), in_thread(GROWING_CALLS[call], descriptor)
+        load.has_ended(0.02)
+        lab.signal(signal.SIGCONT, "mount-1")
+        growth.result()
+        expect(load.result() == b"b", f"a load gives {load.result()}")
+        mapping.store(0, b"c")
+        mapping.sync()
+        found = read_file(there, 0, PAGE)
+        expect(found == b"c" + b"b" * (PAGE - 1), f"the file has {found.count(0)} zeros")
+
+
 def read_slowly_into_a_mapping(lab, meanwhile, may_be_refused=False):
     data = os.urandom(MIB)
     write_file(lab.path(1, "source"), data)

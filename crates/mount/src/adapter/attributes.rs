@@ -96,7 +96,12 @@ impl Adapter {
             self.change_if_permitted(node, header, changes)?
         };
         self.nodes.replace_owners(node, &attributes);
+        let is_behind = self.files.may_be_shorter_than(node, attributes.size);
         self.files.note_forced_update(node, header.unique, &attributes);
+        // As for `fallocate`, but a truncate could not wait for a drop. With settled pages the kernel knew the old size.
+        if is_behind && !self.client.has_settled_pages(attributes.inode) {
+            self.files.raise_before_answer(node, attributes.size);
+        }
         Ok(attr_reply(attributes))
     }
 

@@ -288,7 +288,7 @@ impl Adapter {
             self.files.drop_pages(InodeId(header.node));
         }
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.files.note_growth(node, request.offset.saturating_add(request.length));
+            self.files.grow(InodeId(header.node), node, request.offset.saturating_add(request.length));
         }
         Ok(())
     }

@@ -240,6 +240,28 @@ impl Files {
         self.note_write(node, u64::MAX, end..end, false);
     }
 
+    /// Call before answering a `fallocate` that makes the file at least `end` bytes long. The last page is dropped, since
+    /// the kernel will no longer zero the stores past its old size.
+    pub fn grow(&self, inode: InodeId, node: u64, end: u64) {
+        let old = self.get(node).map_or(end, |file| file.min_size);
+        self.note_growth(node, end);
+        if old < end {
+            self.change_bytes(inode, node, old..end, || self.raise_before_answer(node, end));
+        }
+    }
+
+    /// If the answer to a `fallocate` or a `SETATTR` raises the kernel's size, newer kernels zero the last page from the
+    /// old size on. A page read that is in flight may just have put another host's bytes there. So this raises the size
+    /// first, to what the answer will give.
+    pub fn raise_before_answer(&self, node: u64, size: u64) {
+        let device = self.device.clone();
+        until_blocked(move || device.raise_size(node, size));
+    }
+
+    pub fn may_be_shorter_than(&self, node: u64, size: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size)
+    }
+
     /// The kernel takes a short answer to a read of pages for the end of the file.
     pub fn note_end_of_pages(&self, node: u64, end: u64) {
         self.change(node, |file| file.note_end_of_pages(end));
@@ -319,7 +341,7 @@ impl Files {
         size: u64,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<()> {
-        if self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size) {
+        if self.may_be_shorter_than(node, size) {
             // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
             self.device.drop_attributes(node);
             self.raise_to_true_size(node, fetch)?;
