@@ -11,10 +11,9 @@ and so were the writes of a second client in one Python process.
 has dropped writes, and those calls fail on every host until one sync has reported it or the file is emptied. An owner keeps its lease after a sync, so its death alone does not show that anything was lost.
 Failing in that case too would have failed the rename of every checkpoint whose writer died after syncing it. So an owner now tells meta before its first write after a commit.
 
-Meta cannot always tell, and then reports a loss: for a host that dies within 5 s of creating a file that it never wrote, and for a writer of a shared log that dies together with the meta leader.
-
-**Cost.** An owner's first write after a sync, or after the host's own periodic commit, waits for one commit at meta, so it also waits while meta is out of reach. `fsync` of a shared file makes one more call,
+**Cost.** [A healthy host can get `EIO`](healthy-host-hears-of-another-hosts-loss.md) because another has failed, though [a log's appenders do not](dead-host-failed-unrelated-syncs.md).
+An owner's first buffered write after a sync, or after the host's own periodic commit, waits for one commit at meta, so it also waits while meta is out of reach. Synchronous writes and stores to a mapping do not. `fsync` of a shared file makes one more call,
 and waits for other hosts' buffered writes, or for their leases to end. Three new requests in protocol 8, and a new record at format level 4. At level 3 a new meta leader forgets the losses, and reports one
 for any owner that dies before its next commit. A client of protocol 7 is not told of other hosts' losses.
 
-**Test.** The three tests in `crates/catena/tests/files/syncs.rs`, such as `a_sync_a_rename_and_a_link_make_another_hosts_writes_durable`, and those in `crates/meta/src/volume/tests/syncs.rs`.
+**Test.** The tests in `crates/catena/tests/files/syncs.rs`, such as `a_sync_a_rename_and_a_link_make_another_hosts_writes_durable`, and those in `crates/meta/src/volume/tests/syncs.rs`.

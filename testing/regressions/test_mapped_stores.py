@@ -82,6 +82,8 @@ def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab, write_back):
     lab.up()
     here, there = lab.paths("array.new")
     write_file(there, b"old")
+    if write_back == "waiting":
+        os.utime(there, (0, 0))  # An old file's pages are only cached, so its write-back must ask meta.
 
     def fill():
         descriptor = opened(here)

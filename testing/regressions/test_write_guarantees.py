@@ -37,6 +37,34 @@ def take_turns(descriptors):
         os.pwrite(descriptor, b"x", 0)
 
 
+def test_an_appender_is_not_told_of_another_hosts_lost_appends(lab):
+    lab.up()
+    here, there = lab.paths("log")
+    lost, healthy = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (here, there))
+    os.write(lost, b"lost")
+    lab.crash("mount-0")
+    os.write(healthy, b"kept")
+    lab.catena("remount", lab.path(1))
+    synced = attempt(os.fsync, healthy)
+    expect(synced is None, f"fsync gives {synced}")
+    renamed = attempt(os.rename, there, lab.path(1, "rotated"))
+    expect(
+        isinstance(renamed, OSError) or read_file(lab.path(1, "rotated")) == b"lostkept",
+        "rename hid the loss",
+    )
+
+
+@known_issue("healthy-host-hears-of-another-hosts-loss")
+def test_only_the_host_that_failed_sees_an_error(lab):
+    lab.up()
+    here, there = lab.paths("checkpoint")
+    lost, healthy = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in (here, there))
+    os.write(lost, b"lost")
+    lab.crash("mount-0")
+    synced = attempt(os.fsync, healthy)
+    expect(synced is None, f"fsync gives {synced}")
+
+
 @known_issue("syncfs-saves-nothing")
 def test_syncfs_saves_an_open_files_writes_or_fails(lab):
     lab.up()

@@ -13,7 +13,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::PendingUnlocks;
-use crate::write::Owner;
+use crate::write::{Owner, unsynced_by};
 use crate::{Attributes, Client, Creator, Error, Handle, OpenOptions, Result, interrupt};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,8 +32,9 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
+        let unsynced = unsynced_by(options.sync, options.append);
         loop {
-            let new = NewInode { wants_ownership: options.write, ..creator.new_inode(Kind::File) };
+            let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
             match self.core.create(parent, name, new) {
                 Ok((inode, attributes)) => {
                     let options = OpenOptions { truncate: false, ..options };
@@ -87,7 +88,7 @@ impl Client {
 
     /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a
     /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
-    /// Another client's loss fails one sync of each handle.
+    /// Another client's loss fails one sync of each handle, except that a handle which appends ignores lost appends.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         self.sync_file(handle, true)
     }
@@ -180,11 +181,15 @@ fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<O
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    match Guard::unlocked(state, || inode.session.call(Operation::Sync { inode: inode.id, known_loss })) {
+    // A sync that fails for this client's own loss must clear meta's record of it, even if it was of appends.
+    let is_appender = file.is_appender() && !state.errors.has_unreported();
+    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender };
+    match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {
             // Otherwise the answer says nothing about the other handles.
-            if state.lease_generation == lease_generation && known_loss <= state.reported_loss {
+            if state.lease_generation == lease_generation && known_loss <= state.reported_loss && !is_appender
+            {
                 state.has_dropped_writes_at_meta = false;
             }
             Ok(None)
@@ -227,7 +232,11 @@ impl Core {
         drop(state);
         let opened = errors_at_open.and_then(|errors| {
             let handle = self.handles.insert(inode.clone(), kind, options, errors)?;
-            *self.handles.get(handle)?.known_loss.lock() = Some(known_loss);
+            let file = self.handles.get(handle)?;
+            *file.known_loss.lock() = Some(known_loss);
+            if options.write && options.append {
+                self.handles.record_appender(&file);
+            }
             Ok(handle)
         });
         opened.inspect_err(|_| inode.state.lock().record_closed(options))

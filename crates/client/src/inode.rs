@@ -389,7 +389,7 @@ impl State {
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
             let owner = self.owner.insert(Box::new(Owner::new(epoch, info.quota_grant)));
-            owner.may_buffer_since.take_if(|_| info.is_owner_synced);
+            owner.start_buffering(info.unsynced);
             self.record_durable_eof();
         }
     }
@@ -471,7 +471,7 @@ mod tests {
             lost: Vec::new(),
             has_dropped_writes: false,
             reported_loss: Serial::default(),
-            is_owner_synced: false,
+            unsynced: Default::default(),
         }
     }
 

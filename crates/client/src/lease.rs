@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
-    VolumeId, Want,
+    Unsynced, VolumeId, Want,
 };
 
 use crate::client::Core;
@@ -27,10 +27,21 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 impl Core {
     /// Returns once the state allows what is wanted, in a valid session.
     pub fn lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, want: Want) -> Result<()> {
+        self.lease_to_buffer(inode, state, want, Unsynced::Nothing)
+    }
+
+    /// As [`Self::lease`]. If that makes this client the owner, it may buffer `unsynced` without telling meta again.
+    pub fn lease_to_buffer(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        want: Want,
+        unsynced: Unsynced,
+    ) -> Result<()> {
         loop {
             inode.wait_while(state, State::is_mode_ending)?;
             if !state.allows(want) {
-                self.ask_for_lease(inode, state, want)?;
+                self.ask_for_lease(inode, state, want, unsynced)?;
             } else if inode.session.is_valid() {
                 return Ok(());
             } else {
@@ -45,6 +56,7 @@ impl Core {
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         want: Want,
+        unsynced: Unsynced,
     ) -> Result<()> {
         let wants_no_sharing = matches!(want, Want::Own | Want::WriteBack | Want::Cache | Want::Map);
         let has_pages = state.pages.may_exist || self.inodes.invalidator.is_dropping(inode.id);
@@ -58,7 +70,7 @@ impl Core {
             (state.mode == LeaseMode::Cached && !keeps_pages) || (wants_no_sharing && state.is_shared());
         let release =
             is_in_the_way.then(|| self.give_up_mode(inode, state, AfterCommit::Release)).transpose()?;
-        self.acquire(inode, state, want, release).map(drop)
+        self.acquire_to_buffer(inode, state, (want, unsynced), release).map(drop)
     }
 
     /// Asks meta once, unless the inode is a view that came in a page. The reply grants nothing if a recall has overtaken it, so the caller must check the state again.
@@ -69,12 +81,22 @@ impl Core {
         want: Want,
         release: Option<Release>,
     ) -> Result<Box<InodeInfo>> {
+        self.acquire_to_buffer(inode, state, (want, Unsynced::Nothing), release)
+    }
+
+    fn acquire_to_buffer(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        (want, unsynced): (Want, Unsynced),
+        release: Option<Release>,
+    ) -> Result<Box<InodeInfo>> {
         if !state.held
             && let Some(info) = inode.load_view(state)
         {
             return Ok(Box::new(info));
         }
-        self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want }, release)
+        self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want, unsynced }, release)
     }
 
     /// As [`Self::acquire`], for any operation that is answered with an [`InodeInfo`].

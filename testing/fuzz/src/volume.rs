@@ -172,6 +172,7 @@ fn new_inode(kind: Kind) -> NewInode {
         target: None,
         wants_ownership: kind == Kind::File,
         renew_parent: false,
+        unsynced: Default::default(),
     }
 }
 
@@ -238,9 +239,12 @@ impl Rig<'_> {
                 self.call(client, None, vec![release], operation)
             }
             Step::Retry(client, sequence, operation) => self.call(client, Some(sequence), vec![], operation),
-            Step::Acquire(client, inode, want) => {
-                self.call(client, None, vec![], Operation::Acquire { inode, want })
-            }
+            Step::Acquire(client, inode, want) => self.call(
+                client,
+                None,
+                vec![],
+                Operation::Acquire { inode, want, unsynced: Default::default() },
+            ),
             Step::Commit(client, inode, epoch, bytes, then) => {
                 let run = Run { indexes: indexes(&bytes), generation: epoch.0, stripe: stripe() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
@@ -256,7 +260,12 @@ impl Rig<'_> {
                     client,
                     None,
                     vec![],
-                    Operation::OrderDirectAppend { inode, length, oldest_pending: oldest },
+                    Operation::OrderDirectAppend {
+                        inode,
+                        length,
+                        oldest_pending: oldest,
+                        caller_waits: false,
+                    },
                 );
                 self.oblige_all();
             }
@@ -297,7 +306,10 @@ impl Rig<'_> {
                 );
             }
             Step::Write(client, inode, start, length, then) => {
-                self.complete(client, Operation::Acquire { inode, want: Want::Own });
+                self.complete(
+                    client,
+                    Operation::Acquire { inode, want: Want::Own, unsynced: Default::default() },
+                );
                 let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
                 let [start, length] = [start, length].map(|mib| u64::from(mib % 16) << 20);
                 self.take(Step::Commit(client, inode, epoch, start..start + length, then));
@@ -404,7 +416,12 @@ impl Rig<'_> {
     }
 
     fn lease_range(&mut self, client: u8, inode: InodeId, needed: Range<u64>, ahead: u64) {
-        self.call(client, None, vec![], Operation::Acquire { inode, want: Want::WriteSlice });
+        self.call(
+            client,
+            None,
+            vec![],
+            Operation::Acquire { inode, want: Want::WriteSlice, unsynced: Default::default() },
+        );
         self.oblige_all();
         let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
         self.call(client, None, vec![], Operation::LeaseRange { inode, epoch, needed, ahead });

@@ -24,7 +24,7 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
         newest_level: catena_types::FormatLevel::NEWEST,
     };
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
-    let operation = Operation::Acquire { inode, want: Want::Read };
+    let operation = Operation::Acquire { inode, want: Want::Read, unsynced: Default::default() };
     let call = Call {
         client,
         join_serial: joined.join_serial,

@@ -73,7 +73,8 @@ impl Site {
         let raw = self.raw(&["--write=all"]);
         self.files.map(|inode| {
             let mut session = raw.join(VolumeId::of(inode));
-            let Ok(Reply::InodeInfo(info)) = session.call(Operation::Acquire { inode, want: Want::Read })
+            let Ok(Reply::InodeInfo(info)) =
+                session.call(Operation::Acquire { inode, want: Want::Read, unsynced: Default::default() })
             else {
                 panic!()
             };
@@ -289,13 +290,14 @@ fn changes(inode: InodeId) -> Vec<Operation> {
         gid: 0,
         device: 0,
         target,
+        unsynced: Default::default(),
         wants_ownership: own,
         renew_parent,
     };
     let (bound, discarded, then) = (Default::default(), vec![], meta::AfterCommit::Abandon);
     vec![
-        Operation::Acquire { inode, want: Want::Own },
-        Operation::Acquire { inode, want: Want::Write },
+        Operation::Acquire { inode, want: Want::Own, unsynced: Default::default() },
+        Operation::Acquire { inode, want: Want::Write, unsynced: Default::default() },
         Operation::Lookup { parent, name: name(), want: Want::Own },
         Operation::Create { parent, name: b"new".into(), inode: new },
         Operation::Link { inode, parent, name: b"new".into() },
@@ -380,7 +382,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
         look_up(ROOT, "no such file"),
         look_up(site.teams, "theirs"),
         look_up(theirs, ".."),
-        Operation::Acquire { inode: hidden, want: Want::Name },
+        Operation::Acquire { inode: hidden, want: Want::Name, unsynced: Default::default() },
         Operation::List { directory: theirs, after: 0, limit: 9 },
         Operation::ListXattrs { inode: ROOT },
     ] {

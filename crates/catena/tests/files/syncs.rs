@@ -1,11 +1,12 @@
 //! A sync, a rename or a link covers every host's writes to the file, or it fails.
 
 use catena_client::{
-    AttributeChanges, Client, KernelOffset, OpenOptions, ROOT, RenameMode, Result, WriteKind, WriteOptions,
+    AttributeChanges, Client, Creator, Handle, KernelOffset, OpenOptions, ROOT, RenameMode, Result,
+    WriteKind, WriteOptions,
 };
 use catena_lab::Kind;
 
-use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, errno, load, pattern, store};
+use crate::cluster::{CHUNK, Cluster, File, MIB, WRITE, assert_same, errno, load, pattern, store};
 
 const EIO: Option<i32> = Some(libc::EIO);
 
@@ -124,4 +125,63 @@ fn every_descriptor_that_is_open_reports_a_dead_hosts_writes_once() {
         file.sync();
     }
     rename(&second, "checkpoint").unwrap();
+}
+
+fn open_to_append(client: &Client, name: &str) -> Handle {
+    let creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
+    client.create(ROOT, name.as_bytes(), creator, OpenOptions { append: true, ..WRITE }).unwrap().1
+}
+
+#[test]
+fn an_appenders_sync_neither_reports_nor_clears_a_dead_hosts_appends() {
+    let cluster = Cluster::up();
+    let [dying, other] = cluster.clients();
+    let names = ["created", "acquired", "resumed", "overwritten"];
+    store(&other, "acquired", b"old");
+    for name in names {
+        let log = open_to_append(&dying, name);
+        dying.append(log, b"record").unwrap();
+        match name {
+            "resumed" => dying.fsync(log).and_then(|()| dying.append(log, b"record").map(drop)).unwrap(),
+            "overwritten" => dying.write(log, 0, b"R").unwrap(),
+            _ => {}
+        }
+    }
+    drop(dying);
+    for name in names {
+        let log = open_to_append(&other, name);
+        other.append(log, b"next").unwrap();
+        let outcomes = [
+            other.fsync(log),
+            other.fsync(log),
+            link(&other, name),
+            sync(&other, name),
+            rename(&other, name),
+        ];
+        let expected =
+            if name == "overwritten" { [EIO, None, None, None, None] } else { [None, None, EIO, EIO, None] };
+        assert_eq!(outcomes.map(errno), expected, "{name}");
+        other.fsync(log).unwrap();
+    }
+}
+
+#[test]
+fn an_owner_that_left_no_write_unsynced_leaves_no_error() {
+    let cluster = Cluster::up();
+    let [dying, other] = cluster.clients();
+    let names = ["synchronous", "stored", "punched"];
+    names.iter().for_each(|name| store(&other, name, b"synced"));
+    let [synchronous, stored, punched] = names.map(|name| File::open(&dying, name));
+    let at_start = KernelOffset { offset: 0, expected_size: None, write_kind: &|| WriteKind::Offset };
+    let before_its_sync = WriteOptions { ends_with_sync: true, ..WriteOptions::default() };
+    dying.write_for_kernel(synchronous.handle, at_start, b"S", before_its_sync).unwrap();
+    dying.write_back(stored.handle, 0, 1, Box::new(|_, _| Ok(()))).unwrap();
+    // A punch past the end takes the file and, like one that is in progress, commits nothing.
+    dying.fallocate(punched.handle, 100, 1, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE).unwrap();
+    drop((dying, synchronous, stored, punched));
+    let later = cluster.client();
+    for name in names {
+        load(&later, name);
+        assert_eq!([sync, rename].map(|call| errno(call(&later, name))), [None, None], "{name}");
+    }
 }

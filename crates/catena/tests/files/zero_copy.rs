@@ -11,7 +11,7 @@ fn give(file: &File, offset: usize, bytes: &[u8], memory_bytes: usize) -> Bytes 
     let zero_copy = ZeroCopyBuffer { bytes: [b"header", bytes].concat().into(), memory_bytes };
     let kernel_offset =
         KernelOffset { offset: offset as u64, expected_size: None, write_kind: &|| WriteKind::Offset };
-    let shortcuts = WriteOptions { accepted: None, zero_copy: Some(&zero_copy) };
+    let shortcuts = WriteOptions { zero_copy: Some(&zero_copy), ..Default::default() };
     file.client.write_for_kernel(file.handle, kernel_offset, &zero_copy.bytes[6..], shortcuts).unwrap();
     zero_copy.bytes
 }

@@ -32,6 +32,8 @@ pub struct OpenOptions {
     pub exclusive: bool,
     /// Every write is durable when it returns.
     pub sync: bool,
+    /// The handle is for appends. It counts as such from its first append in any case.
+    pub append: bool,
 }
 
 impl OpenOptions {
@@ -43,6 +45,7 @@ impl OpenOptions {
             truncate: flags.contains(OFlags::TRUNC),
             exclusive: flags.contains(OFlags::EXCL),
             sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),
+            append: flags.contains(OFlags::APPEND),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::cursor::{DirectoryCursor, DirectoryEntry};
 use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
-use crate::recovery::{Saved, SavedError, SavedHandle, SavedHandleLimit, warn_if_unsaved};
+use crate::recovery::{Saved, SavedAppender, SavedError, SavedHandle, SavedHandleLimit, warn_if_unsaved};
 use crate::{Error, Result};
 
 /// Handle numbers are reserved in the recovery table this many at a time.
@@ -29,6 +29,7 @@ pub(crate) struct OpenFile {
     /// The latest loss of any host's writes that the handle need not report. A predecessor's handle has none, and
     /// reports only what no sync has reported, until it has reported a loss itself.
     pub known_loss: Mutex<Option<Serial>>,
+    appender: Mutex<Option<Saved<SavedAppender>>>,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
@@ -45,6 +46,7 @@ impl OpenFile {
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,
             known_loss: Mutex::default(),
+            appender: Mutex::default(),
             first_write_error: saved
                 .first_write_error
                 .as_ref()
@@ -54,6 +56,11 @@ impl OpenFile {
             cursor: Mutex::new(DirectoryCursor::new(last_cookie)),
             saved: Mutex::new(Some(saved)),
         }
+    }
+
+    /// Whether the handle was opened to append, or has appended.
+    pub fn is_appender(&self) -> bool {
+        self.appender.lock().is_some()
     }
 
     pub fn record_write_error(&self, error: &Error) {
@@ -189,7 +196,18 @@ impl HandleTable {
     pub fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
         let file = self.open.write().remove(&handle).ok_or(Errno::BADF)?;
         *file.saved.lock() = None;
+        *file.appender.lock() = None;
         Ok(file)
+    }
+
+    pub fn record_appender(&self, file: &OpenFile) {
+        warn_if_unsaved(Saved::set(&mut file.appender.lock(), &self.recovery, SavedAppender(file.handle.0)));
+    }
+
+    pub fn restore_appender(&self, saved: Saved<SavedAppender>) {
+        if let Ok(file) = self.get(Handle(saved.0)) {
+            *file.appender.lock() = Some(saved);
+        }
     }
 
     fn next_number(&self) -> Result<u64> {

@@ -223,6 +223,7 @@ impl Creator {
             target: None,
             wants_ownership: false,
             renew_parent: false,
+            unsynced: Default::default(),
         }
     }
 }

@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{LeaseMode, Timestamp, Want};
+use catena_wire::meta::{LeaseMode, Timestamp, Unsynced, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -249,7 +249,7 @@ impl Core {
             } else if state.is_mode_ending() {
                 inode.wait_while(state, State::is_mode_ending)?;
             } else if !state.allows(want) {
-                match self.ask_for_lease(inode, state, want) {
+                match self.ask_for_lease(inode, state, want, Unsynced::Nothing) {
                     // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
                     Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {
                         state.pages.unowned_until = Moment::now() + OWNERSHIP_RETRY_PAUSE
@@ -271,7 +271,7 @@ impl Core {
         if !state.is_shared() {
             return Ok(());
         } else if self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
-            return self.ask_for_lease(inode, state, Want::Own);
+            return self.ask_for_lease(inode, state, Want::Own, Unsynced::Nothing);
         }
         self.leave_sharing(inode, state)?;
         interrupt::wait(&inode.changed, state)

@@ -7,6 +7,7 @@
 //! | [`SavedSession`] | Takes over the volume's session, so that nobody waits for the old one to expire. |
 //! | [`SavedEra`] | Fails the handles that are open for writing, if the volume has been restored meanwhile. |
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
+//! | [`SavedAppender`] | Does not report other hosts' lost appends through that handle. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //!
@@ -81,6 +82,7 @@ impl Core {
         for saved in Saved::inherit(&self.recovery)? {
             self.restore_handle(saved)?;
         }
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }

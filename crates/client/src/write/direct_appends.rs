@@ -48,6 +48,7 @@ struct DirectAppend {
     oldest: Option<Serial>,
     /// The file's errors when the call began.
     errors: ErrorCounts,
+    may_return_early: bool,
     /// The caller's.
     interrupt: Interrupt,
     /// The record's place in the order. Locked for the length of the call that asks for it.
@@ -82,6 +83,7 @@ impl Core {
                 record,
                 oldest,
                 errors,
+                may_return_early,
                 interrupt: interrupt::current(),
                 serial: serial.clone(),
                 progress,
@@ -128,8 +130,12 @@ fn await_record(updates: &Receiver<Result<Option<u64>>>, may_return_early: bool)
 /// For an interrupted caller whose record has been ordered. Returns the record's offset if it has been published
 /// meanwhile.
 fn withdraw(inode: &Inode, ticket: &Ticket, serial: Serial, length: usize) -> Result<u64> {
-    let operation =
-        Operation::OrderDirectAppend { inode: inode.id, length: length as u64, oldest_pending: None };
+    let operation = Operation::OrderDirectAppend {
+        inode: inode.id,
+        length: length as u64,
+        oldest_pending: None,
+        caller_waits: true,
+    };
     match inode.session.withdraw(ticket, operation) {
         Ok(Reply::Appended { offset }) => Ok(offset),
         // An earlier release of meta keeps the record.
@@ -169,7 +175,12 @@ impl DirectAppend {
         // The caller may have left while this job was queued.
         interrupt::check()?;
         let length = record.bytes.len() as u64;
-        let operation = Operation::OrderDirectAppend { inode: inode.id, length, oldest_pending: *oldest };
+        let operation = Operation::OrderDirectAppend {
+            inode: inode.id,
+            length,
+            oldest_pending: *oldest,
+            caller_waits: !self.may_return_early,
+        };
         let add_pending = |reply: &Reply| match *reply {
             Reply::OrderedDirect { ordered, as_of, .. } => {
                 core.add_pending(inode, record, ordered, as_of, *oldest)

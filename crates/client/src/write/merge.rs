@@ -130,7 +130,6 @@ impl Client {
         let must_wait = |state: &State| {
             let may_answer = has_memory
                 && state.may_apply_write_backs()
-                && state.may_buffer()
                 && !state.pages.are_leaving()
                 && inode.session.is_valid();
             state.write_backs.applied < number
@@ -201,8 +200,6 @@ impl Core {
                 inode.wait_while(state, is_busy)?;
             } else if !state.pending_appends.is_empty() {
                 self.await_appends(inode, state)?;
-            } else if !state.may_buffer() {
-                owner::resume_writing(inode, state)?;
             } else if let Some(missing) = state.missing_quota(&range) {
                 quota::ask(inode, state, missing)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?

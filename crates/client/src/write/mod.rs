@@ -36,7 +36,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
-use catena_wire::meta::{self, Want};
+use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
 pub(crate) use long_appends::{LongAppends, await_last_part};
 pub use merge::Merge;
@@ -123,6 +123,17 @@ pub struct WriteOptions<'caller> {
     pub accepted: Option<&'caller dyn Fn()>,
     /// Memory that the client may send from without copying. The write's bytes must lie within it.
     pub zero_copy: Option<&'caller ZeroCopyBuffer>,
+    /// The caller will call [`Client::sync_own_writes`] before it tells anyone that the write has succeeded.
+    pub ends_with_sync: bool,
+}
+
+/// What a write leaves unsynced when it returns.
+pub(crate) fn unsynced_by(is_synchronous: bool, is_append: bool) -> Unsynced {
+    match (is_synchronous, is_append) {
+        (true, _) => Unsynced::Nothing,
+        (false, true) => Unsynced::Appends,
+        (false, false) => Unsynced::Writes,
+    }
 }
 
 impl KernelOffset<'_> {
@@ -163,7 +174,7 @@ impl Client {
             return Err(Errno::INVAL.into());
         }
         self.change(handle, |file| {
-            write_options.accepted.take_if(|_| file.options.sync);
+            write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
             self.core.write(file, Position::FromKernel(kernel_offset), bytes, write_options).map(drop)
         })
     }
@@ -222,6 +233,22 @@ struct Write<'caller> {
 }
 
 impl Write<'_> {
+    fn is_synchronous(&self) -> bool {
+        self.file.options.sync || self.write_options.ends_with_sync
+    }
+
+    /// An owner does not find out whether a write at the end of the file is an append. It counts as one if its handle appends.
+    fn unsynced(&self) -> Unsynced {
+        let is_append = match self.position {
+            Position::End | Position::AnyEnd => true,
+            Position::FromKernel(KernelOffset { offset, expected_size, .. }) => {
+                expected_size == Some(offset) && self.file.is_appender()
+            }
+            Position::At(_) | Position::IfUnwritten { .. } => false,
+        };
+        unsynced_by(self.is_synchronous(), is_append)
+    }
+
     /// Moves past the first `length` bytes, which have been written. Returns the offset if they were the last.
     fn advance(&mut self, offset: u64, length: usize) -> Option<u64> {
         (self.position, self.bytes) = (Position::At(offset + length as u64), &self.bytes[length..]);
@@ -235,7 +262,7 @@ impl Core {
     fn write_copy(self: &Arc<Self>, file: &OpenFile, position: Position, bytes: &[u8]) -> Result<u64> {
         let memory_bytes = Buffer::allocated_for(bytes.len());
         let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze(), memory_bytes };
-        self.write(file, position, &copy.bytes, WriteOptions { accepted: None, zero_copy: Some(&copy) })
+        self.write(file, position, &copy.bytes, WriteOptions { zero_copy: Some(&copy), ..Default::default() })
     }
 
     /// Returns the offset written at, if the position is [`Position::End`].
@@ -281,7 +308,10 @@ impl Core {
     fn attempt_until_written(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<u64> {
         let file = write.file;
         loop {
-            self.lease(&file.inode, state, write.want)?;
+            if write.position.offset().is_none() {
+                self.handles.record_appender(file);
+            }
+            self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             file.check_writes(state)?;
             let position = write.position;
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
@@ -370,7 +400,7 @@ impl Core {
                 interrupt::wait(&inode.changed, state).map(|()| None)
             }
             (_, None) => {
-                let may_return_early = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
+                let may_return_early = matches!(write.position, Position::AnyEnd) && !write.is_synchronous();
                 let offset = self.append_shared(inode, state, bytes, may_return_early);
                 offset.and_then(|offset| state.try_save().map(|()| Some(offset)))
             }
@@ -400,8 +430,9 @@ impl Core {
             quota::ask(inode, state, missing)?;
             return Ok(None);
         }
-        if !state.may_buffer() {
-            owner::resume_writing(inode, state)?;
+        let unsynced = write.unsynced();
+        if !state.may_buffer(unsynced) {
+            owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
@@ -422,7 +453,7 @@ impl Core {
         if crosses
             && !(self.prepare_to_cross_eof(inode, state, &range, &mut credit)?
                 && state.attributes.size == size
-                && state.may_buffer())
+                && state.may_buffer(unsynced))
         {
             return Ok(None);
         }

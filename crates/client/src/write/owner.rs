@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use catena_types::{Epoch, Moment, Refusal};
-use catena_wire::meta::{self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp};
+use catena_wire::meta::{
+    self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced,
+};
 
 use super::dirty::Dirty;
 use super::outbox::ChunkBuffer;
@@ -29,9 +31,9 @@ impl State {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
     }
 
-    /// Whether this client owns the file, and meta knows that it may have unsynced writes.
-    pub(super) fn may_buffer(&self) -> bool {
-        self.owner.as_ref().is_some_and(|owner| owner.may_buffer_since.is_some())
+    /// Whether this client owns the file, and meta knows that it may have such writes.
+    pub(super) fn may_buffer(&self, unsynced: Unsynced) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.may_buffer >= unsynced)
     }
 
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
@@ -357,19 +359,19 @@ impl Core {
     }
 }
 
-/// Tells meta that an owner is about to have unsynced writes again. The caller must check its lease again afterwards.
-pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+/// Tells meta that an owner is about to have more unsynced writes. The caller must check its lease again afterwards.
+pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Unsynced) -> Result<()> {
     let owner = state.owner.as_ref().expect("the caller owns the file");
     // Meta must get this call after the commit, which would undo it.
     if owner.is_committing {
         return interrupt::wait(&inode.changed, state);
     }
     let (epoch, seals) = (owner.epoch, owner.seals);
-    let answer =
-        Guard::unlocked(state, || inode.session.call(Operation::ResumeWriting { inode: inode.id, epoch }));
+    let operation = Operation::ResumeWriting { inode: inode.id, epoch, unsynced };
+    let answer = Guard::unlocked(state, || inode.session.call(operation));
     match (answer, state.owner_at(epoch).filter(|owner| owner.seals == seals)) {
         (Err(error), Some(_)) if !error.is_unsupported() => return Err(error),
-        (_, Some(owner)) => owner.may_buffer_since = Some(Moment::now()),
+        (_, Some(owner)) => owner.start_buffering(unsynced),
         (_, None) => {}
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::{self, AfterCommit, Commit};
+use catena_wire::meta::{self, AfterCommit, Commit, Unsynced};
 
 use super::behind::Sends;
 use super::dirty::{Dirty, Outgoing};
@@ -22,8 +22,9 @@ pub(crate) struct Owner {
     pub(super) outbox: Outbox<Dirty, Arc<Outgoing>>,
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
-    /// Since when meta has known that there may be unsynced writes. No write is buffered without this, so that meta can
-    /// tell whether any are dropped if this host is lost.
+    /// What meta knows may be buffered. Nothing more is, so that meta can tell what is dropped if this host is lost.
+    pub(super) may_buffer: Unsynced,
+    /// Since when `may_buffer` has allowed anything.
     pub may_buffer_since: Option<Moment>,
     /// The size or the allocated size has grown since the last commit.
     pub(super) has_grown: bool,
@@ -55,7 +56,8 @@ impl Owner {
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
-            may_buffer_since: Some(Moment::now()),
+            may_buffer: Unsynced::Nothing,
+            may_buffer_since: None,
             has_grown: false,
             seals: 0,
             changes: 0,
@@ -82,9 +84,17 @@ impl Owner {
         self.has_changes() || self.may_buffer_since.is_some()
     }
 
+    /// For when meta has learned that this may be buffered.
+    pub fn start_buffering(&mut self, unsynced: Unsynced) {
+        if unsynced > self.may_buffer {
+            self.may_buffer = unsynced;
+            self.may_buffer_since.get_or_insert_with(Moment::now);
+        }
+    }
+
     /// For a commit or a proposal, from which meta concludes that there are no other writes.
     pub(super) fn stop_buffering(&mut self) {
-        (self.may_buffer_since, self.seals) = (None, self.seals + 1);
+        (self.may_buffer, self.may_buffer_since, self.seals) = (Unsynced::Nothing, None, self.seals + 1);
     }
 
     /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.

@@ -67,7 +67,7 @@ impl State {
 impl Write<'_> {
     /// The first call records the write in the file's streams.
     fn lease_requests(&mut self, state: &mut State, offset: u64) -> &mut LeaseRequests {
-        let length = self.bytes.len() as u64;
+        let (length, is_synchronous) = (self.bytes.len() as u64, self.is_synchronous());
         self.lease_requests.get_or_insert_with(|| {
             let is_in_hole = state.layout.place(offset / CHUNK).is_none();
             let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
@@ -75,7 +75,7 @@ impl Write<'_> {
             let ahead =
                 if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
             // A synchronous write would be published at once, and is quicker written through.
-            let left = if is_sequential && !self.file.options.sync { MAX_REQUESTS_PER_CALL } else { 0 };
+            let left = if is_sequential && !is_synchronous { MAX_REQUESTS_PER_CALL } else { 0 };
             LeaseRequests { left, ahead, is_sequential }
         })
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
-use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
+use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
 use serde::{Deserialize, Serialize};
 
 use super::MemberPage;
@@ -136,12 +136,17 @@ pub enum Taint {
 /// Whether a file's writers may have writes that are not durable, or have lost some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncState {
-    /// The file has an owner, which has published all its writes and will tell meta before it makes another.
-    pub is_owner_synced: bool,
+    /// What the file's owner may have buffered. It tells meta before it buffers more. The default if there is no owner.
+    pub unsynced: Unsynced,
+    /// What `unsynced` was before the owner's proposal, which is dropped if the proposed chunk does not land. The default
+    /// if there is no proposal.
+    pub proposed: Unsynced,
     /// When writes were last dropped, unless a sync has reported that.
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
+    /// When writes that may not have been appends were last dropped, whether or not that has been reported.
+    pub dropped_besides_appends: Serial,
 }
 
 /// An advisory lock, and the client that holds it.

@@ -111,7 +111,7 @@ impl Volume {
                 *ahead = 0;
                 may_look_up(*parent, name)
             }
-            &mut Operation::Acquire { inode, want: Want::Name | Want::Status } => {
+            &mut Operation::Acquire { inode, want: Want::Name | Want::Status, .. } => {
                 inode == self.settings.volume.root() || within(inode).next().is_some()
             }
             &mut Operation::List { directory, after, .. } if within(directory).next().is_some() => {

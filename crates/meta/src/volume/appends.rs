@@ -28,7 +28,7 @@ use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ClientId, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{
     Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, Reply, SHARED_IDLE,
-    Serial,
+    Serial, Unsynced,
 };
 
 use super::direct_appends::{DirectRecords, Key};
@@ -70,6 +70,8 @@ pub(super) struct Record {
     bytes: Bytes,
     /// The append may have returned to the application already, or its caller may be gone.
     is_acknowledged: bool,
+    /// The append returns only once it is durable, so its loss is no dropped write.
+    caller_waits: bool,
     /// Set, and `bytes` empty, if its writer writes it.
     direct_length: Option<u64>,
 }
@@ -168,7 +170,15 @@ impl Volume {
     /// order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: PendingAppend) {
         let PendingAppend { inode, sequence, serial, bytes, direct_length } = unwritten;
-        let record = Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length };
+        let record = Record {
+            client,
+            sequence,
+            serial,
+            bytes,
+            is_acknowledged: true,
+            caller_waits: false,
+            direct_length,
+        };
         let has_place = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode];
         let is_awaited = has_place
@@ -216,7 +226,15 @@ impl Volume {
         let bytes = bytes.clone();
         self.enqueue_new(
             inode,
-            Record { client, sequence, serial, bytes, is_acknowledged, direct_length: None },
+            Record {
+                client,
+                sequence,
+                serial,
+                bytes,
+                is_acknowledged,
+                caller_waits: !is_acknowledged,
+                direct_length: None,
+            },
         );
         self.backlogs.schedule(inode);
         if !is_acknowledged {
@@ -236,10 +254,12 @@ impl Volume {
         let Waiter { client, sequence, .. } = *waiter;
         self.check_none_lost(client, inode, oldest)?;
         self.admit_append(client, inode, length)?;
+        let caller_waits =
+            matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. });
         let (serial, bytes, direct_length) = (self.next_record_serial(inode), Bytes::new(), Some(length));
         self.enqueue_new(
             inode,
-            Record { client, sequence, serial, bytes, is_acknowledged: true, direct_length },
+            Record { client, sequence, serial, bytes, is_acknowledged: true, caller_waits, direct_length },
         );
         Ok(Ordered { serial, durable_below: self.durable_below(inode) })
     }
@@ -457,7 +477,7 @@ impl Volume {
         if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer))
             || self.lacks_unleased_appends(inode)
         {
-            self.record_dropped_writes(inode);
+            self.record_dropped(inode, Unsynced::Appends);
         }
         let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
         backlog.is_incomplete = false;
@@ -490,8 +510,7 @@ impl Volume {
             return false;
         }
         let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
-        let Some(&Record { serial, .. }) = records.rfind(|it| it.client == client && it.is_acknowledged)
-        else {
+        let Some(&Record { serial, .. }) = records.rfind(|it| it.client == client && !it.caller_waits) else {
             return false;
         };
         self.change(Change::UnleasedAppend { inode, client, serial });
@@ -587,8 +606,8 @@ impl Volume {
     }
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
-        if record.is_acknowledged {
-            self.record_dropped_writes(inode);
+        if !record.caller_waits {
+            self.record_dropped(inode, Unsynced::Appends);
         }
         self.tell_writer_of_loss(inode, record, loss);
     }

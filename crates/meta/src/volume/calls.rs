@@ -12,7 +12,7 @@ use super::grants::CallContext;
 use super::journal::Gate;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
-use crate::tree::{Change, Outcome, SyncState};
+use crate::tree::{Change, Outcome};
 
 /// How many calls of one session may wait. Some of its connection's capacity must stay free, or the
 /// commit or the unlock that those calls wait for could be stuck behind them.
@@ -252,7 +252,7 @@ impl Volume {
                     *scan_cursor,
                 );
             }
-            Operation::Acquire { inode, want } => {
+            Operation::Acquire { inode, want, .. } => {
                 return self.acquire(waiter.context(), *inode, *want).map(reply);
             }
             Operation::Locate { inode, bytes } => {
@@ -280,7 +280,7 @@ impl Volume {
             Operation::OrderAppend { inode, bytes, oldest_pending: oldest } => {
                 return self.order(waiter, *inode, bytes, *oldest);
             }
-            Operation::OrderDirectAppend { inode, length, oldest_pending: oldest } => {
+            Operation::OrderDirectAppend { inode, length, oldest_pending: oldest, .. } => {
                 return self.order_direct(waiter, *inode, *length, *oldest);
             }
             Operation::PlaceDirectAppend { inode, ordered_by, stripe, last_outcome: report } => {
@@ -291,17 +291,16 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode, known_loss } => {
-                let SyncState { dropped, reported, .. } = self.sync(waiter, *inode)?;
-                let loss = dropped.or((reported > *known_loss).then_some(reported));
+            Operation::Sync { inode, known_loss, is_appender } => {
+                let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss, *is_appender);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::ClearDroppedWrites { inode, serial } => {
                 self.record_loss_reported(*inode, *serial)?;
                 return Ok(Reply::Done);
             }
-            Operation::ResumeWriting { inode, epoch } => {
-                self.resume_writing(client, *inode, *epoch)?;
+            Operation::ResumeWriting { inode, epoch, unsynced } => {
+                self.resume_writing(client, *inode, *epoch, *unsynced)?;
                 return Ok(Reply::Done);
             }
             Operation::AwaitFence { inode } => return self.await_fence(*inode).map(|()| Reply::Done),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Moment};
 use catena_wire::meta::{
-    Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Want,
+    Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Unsynced, Want,
 };
 
 use super::journal::Gate;
@@ -39,6 +39,8 @@ pub struct CallContext {
     pub arrived: Serial,
     /// The call changes nothing, so it may be answered from before changes that are not durable yet.
     pub reads_only: bool,
+    /// What the client may buffer at first, if the call makes it the owner.
+    pub unsynced: Unsynced,
 }
 
 impl Volume {
@@ -57,7 +59,7 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
-            _ => Some(self.wanted_mode(client, inode, want)?),
+            _ => Some(self.wanted_mode(context, inode, want)?),
         };
         let mut info = self.grant(client, inode, mode);
         if let Some(record) = self.durable_directory(inode).filter(|_| context.reads_only) {
@@ -229,7 +231,8 @@ impl Volume {
         free.then_some(LeaseMode::Cached)
     }
 
-    fn wanted_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
+    fn wanted_mode(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
+        let client = context.client;
         self.tree.file(inode)?;
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
@@ -253,7 +256,7 @@ impl Volume {
         } else if want == Want::Cache {
             self.caching_mode(client, inode)?
         } else {
-            self.writing_mode(client, inode, want)?
+            self.writing_mode(context, inode, want)?
         };
         if matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_))
             && self.tree.is_being_written(inode)
@@ -291,7 +294,8 @@ impl Volume {
         Ok(LeaseMode::Cached)
     }
 
-    fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
+    fn writing_mode(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
+        let client = context.client;
         self.record_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         if want == Want::WriteSlice
             && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.tree.is_expired(owner))
@@ -314,11 +318,7 @@ impl Volume {
         }
         self.quiesce(inode, Some(client))?;
         self.repair(inode, Taint::DirtyTail)?;
-        let epoch = self.own(inode, client);
-        if want == Want::Map {
-            self.record_owner_synced(inode, client);
-        }
-        Ok(LeaseMode::Owned(epoch))
+        Ok(LeaseMode::Owned(self.own(inode, client, context.unsynced)))
     }
 
     /// Counts a conflict once, though the call that meets it is attempted many times.
@@ -355,7 +355,7 @@ impl Volume {
             lost: pairs(stored.record.lost()),
             reported_loss: self.sync_state(inode).reported,
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
-            is_owner_synced: self.sync_state(inode).is_owner_synced,
+            unsynced: self.sync_state(inode).unsynced,
         }
     }
 

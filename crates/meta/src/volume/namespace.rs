@@ -129,6 +129,7 @@ impl Volume {
             target: None,
             wants_ownership: false,
             renew_parent: false,
+            unsynced: Default::default(),
         };
         let record = Some(self.new_record(&root));
         self.change(Change::Inode { inode: self.settings.volume.root(), record });
@@ -230,7 +231,7 @@ impl Volume {
         self.change(Change::Inode { inode, record: Some(record) });
         self.set_entry((parent, name), Some((inode, new.kind)));
         if new.wants_ownership && new.kind == Kind::File {
-            let epoch = self.own(inode, client);
+            let epoch = self.own(inode, client, new.unsynced);
             self.edit_hold(inode, client, |hold| hold.mode = LeaseMode::Owned(epoch));
         }
         Ok(inode)

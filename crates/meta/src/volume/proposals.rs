@@ -12,7 +12,7 @@
 //! - A proposed chunk is not garbage.
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId};
-use catena_wire::meta::{Error, LeaseMode, Proposal};
+use catena_wire::meta::{Error, LeaseMode, Proposal, Unsynced};
 
 use super::leases::Right;
 use super::{Attempt, Volume};
@@ -34,7 +34,8 @@ impl Volume {
             return Err(Error::Invalid);
         }
         self.change(Change::Proposal { inode, proposal: Some(proposal) });
-        self.record_owner_synced(inode, client);
+        self.edit_sync_state(inode, |state| state.proposed = state.unsynced);
+        self.record_unsynced(inode, client, Unsynced::Nothing);
         Ok(())
     }
 
@@ -52,14 +53,16 @@ impl Volume {
     pub(super) fn finish_proposal(&mut self, inode: InodeId, has_landed: bool) {
         let changes = self.tree.acceptance(inode).filter(|_| has_landed);
         changes.into_iter().flatten().for_each(|change| self.change(change));
+        let proposed = self.sync_state(inode).proposed;
         if self.drop_proposal(inode).is_some() && !has_landed {
-            self.record_dropped_writes(inode);
+            self.record_dropped(inode, proposed);
         }
     }
 
     pub(super) fn drop_proposal(&mut self, inode: InodeId) -> Option<Proposal> {
         let proposal = *self.tree.proposals.get(&inode)?;
         self.change(Change::Proposal { inode, proposal: None });
+        self.edit_sync_state(inode, |state| state.proposed = Unsynced::default());
         Some(proposal)
     }
 }

@@ -41,7 +41,11 @@ impl Waiter {
                 | Operation::Acquire { .. }
                 | Operation::Locate { .. }
         );
-        CallContext { client: self.client, arrived: self.arrived, reads_only }
+        let unsynced = match self.operation {
+            Operation::Acquire { unsynced, .. } => unsynced,
+            _ => Default::default(),
+        };
+        CallContext { client: self.client, arrived: self.arrived, reads_only, unsynced }
     }
 }
 

@@ -15,7 +15,9 @@
 use std::ops::Range;
 
 use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Place, Run};
-use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved};
+use catena_wire::meta::{
+    AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Unsynced,
+};
 
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
@@ -79,11 +81,12 @@ impl Volume {
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.
-    pub(super) fn own(&mut self, inode: InodeId, client: ClientId) -> Epoch {
+    pub(super) fn own(&mut self, inode: InodeId, client: ClientId, unsynced: Unsynced) -> Epoch {
         assert!(!self.tree.write_epochs.contains_key(&inode), "inode {inode} is owned while it is written");
         let epoch = self.next_epoch();
         self.set_write_epoch(inode, WriteEpoch { epoch, owned: true, ..WriteEpoch::default() });
         self.add_writer(inode, client);
+        self.record_unsynced(inode, client, unsynced);
         epoch
     }
 
@@ -211,7 +214,7 @@ impl Volume {
         });
         self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
         match then {
-            AfterCommit::Keep => self.record_owner_synced(inode, client),
+            AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {
                 self.take_mode(inode, client, then == AfterCommit::Abandon)
             }

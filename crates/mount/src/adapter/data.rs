@@ -196,26 +196,26 @@ impl Adapter {
         let range = request.offset..request.offset.saturating_add(request.size.into());
         let (is_answered, is_ambiguous) = (Cell::new(false), Cell::new(false));
         let is_of_pages = is_write_back(&request);
+        // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
+        let ends_with_sync = request.flags & libc::O_DSYNC != 0;
         if is_of_pages {
             self.write_back(node, handle, request.offset, bytes)?;
         } else {
             let accepted = || {
-                let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_ambiguous.get();
                 let has_pages = || !self.files.nodes_with_pages(InodeId(header.node)).is_empty();
-                if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES && !has_pages() {
+                if !is_ambiguous.get() && bytes.len() >= MIN_EARLY_REPLY_BYTES && !has_pages() {
                     self.files.note_write(node, header.unique, range.clone(), false);
                     is_answered.set(true);
                     reply(written);
                 }
             };
-            let write_options = WriteOptions { accepted: Some(&accepted), zero_copy };
+            let write_options = WriteOptions { accepted: Some(&accepted), zero_copy, ends_with_sync };
             self.write_or_refuse(node, Received { header, request, bytes }, write_options, &is_ambiguous)?;
         }
         if is_answered.get() {
             return Ok(None);
         }
-        // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
-        if request.flags & libc::O_DSYNC != 0 {
+        if ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
         if !is_of_pages {

@@ -170,6 +170,9 @@ pub struct NewInode {
     pub wants_ownership: bool,
     /// The caller gives up its lease on the parent with this call, and would like it back.
     pub renew_parent: bool,
+    /// With `wants_ownership`: what the owner may buffer at first.
+    #[serde(default)]
+    pub unsynced: super::Unsynced,
 }
 
 /// A new value for one of an inode's times.

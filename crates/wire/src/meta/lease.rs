@@ -80,9 +80,21 @@ pub enum Want {
     /// As `Own`, but ahead of the calls that are waiting. It is for stores to a mapping, which were made under a lease
     /// that those calls are recalling. Since protocol version 8.
     WriteBack,
-    /// As `Own`, for pages that may never be modified. A new owner [starts as synced](InodeInfo::is_owner_synced). Since
-    /// protocol version 8.
+    /// As `Own`, for pages that may never be modified. Since protocol version 8.
     Map,
+}
+
+/// Which writes may have returned on an owner without being durable. Meta concludes from it what is lost with the owner.
+/// Each variant includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unsynced {
+    /// None. The owner may still buffer stores to a mapping, and changes that are durable before they return.
+    Nothing,
+    /// Only appends.
+    Appends,
+    /// Any write.
+    #[default]
+    Writes,
 }
 
 /// An inode as it was at `serial`, with the rights that are granted now.
@@ -123,9 +135,9 @@ pub struct InodeInfo {
     /// writes can make this true.
     #[serde(default)]
     pub has_dropped_writes: bool,
-    /// With a grant of `Owned`: the owner must send [`ResumeWriting`](super::Operation::ResumeWriting) before it writes.
+    /// With a grant of `Owned`: what the owner may buffer without a [`ResumeWriting`](super::Operation::ResumeWriting).
     #[serde(default)]
-    pub is_owner_synced: bool,
+    pub unsynced: Unsynced,
     /// Identifies the latest dropped writes that a sync has reported. The names lease covers it.
     #[serde(default)]
     pub reported_loss: Serial,

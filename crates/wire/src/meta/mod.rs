@@ -372,6 +372,9 @@ pub enum Operation {
         inode: InodeId,
         /// The rights that the client needs on the inode.
         want: Want,
+        /// What the client may buffer at first, if this call makes it the owner.
+        #[serde(default)]
+        unsynced: Unsynced,
     },
     /// As `Acquire` for [`Want::Read`], before a read of a shared file that touches a hole or ends past the known size.
     /// It waits until the writes that others have buffered there are published, which `Acquire` does not.
@@ -587,6 +590,9 @@ pub enum Operation {
         length: u64,
         /// The serial of the client's oldest pending append to this file, if there is one.
         oldest_pending: Option<Serial>,
+        /// The append returns only once it is durable, so its loss is no dropped write.
+        #[serde(default)]
+        caller_waits: bool,
     },
     /// Asks where to write a direct append. While the answer is [`Reply::Placed`], the client writes the record there
     /// and calls again with the outcome. The last answer is [`Reply::Appended`], or the reason why the record is lost.
@@ -699,6 +705,8 @@ pub enum Operation {
         /// The [`InodeInfo::reported_loss`] when the descriptor was opened, or the last loss that it has reported. A
         /// later loss counts even if another descriptor has reported it.
         known_loss: Serial,
+        /// The descriptor appends, so other clients' lost appends are not its concern.
+        is_appender: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
     /// through descriptors that are opened later.
@@ -708,13 +716,15 @@ pub enum Operation {
         /// From [`Reply::DroppedWrites`]. Writes that have been dropped since still count.
         serial: Serial,
     },
-    /// Comes before an owner's first write after a [`Commit`] or a [`Proposal`], so that meta knows whether writes are
-    /// dropped if the owner is lost. Fails with [`Error::Recalled`] if the ownership has ended.
+    /// Comes before an owner buffers more than meta knows of, so that meta can tell which writes are dropped if the owner
+    /// is lost. After a [`Commit`] or a [`Proposal`], meta knows of nothing. Fails with [`Error::Recalled`] if the ownership has ended.
     ResumeWriting {
         /// The file that the client is about to write.
         inode: InodeId,
         /// The epoch of the client's write lease.
         epoch: Epoch,
+        /// What the owner may buffer from now on.
+        unsynced: Unsynced,
     },
     /// Answers a [`Notice::QueryLocks`].
     ConfirmLocks {

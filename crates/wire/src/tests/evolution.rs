@@ -99,7 +99,7 @@ fn a_meta_server_of_protocol_7_is_asked_only_for_leases_that_it_knows() {
         sequence: 1,
         oldest_in_flight: 1,
         releases: Vec::new(),
-        operation: Operation::Acquire { inode: catena_types::InodeId(1), want },
+        operation: Operation::Acquire { inode: catena_types::InodeId(1), want, unsynced: Default::default() },
         withdraw: false,
     };
     for (want, older) in [(Want::Cache, Want::Read), (Want::Map, Want::Own), (Want::WriteBack, Want::Own)] {

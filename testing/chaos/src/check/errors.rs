@@ -50,9 +50,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
     let is_unreported = |write: &Call| {
         let last_hit = history.timeline.losses_during(call.host, history.opened(write), opened).last();
         last_hit.is_some_and(|hit| {
-            let clears =
-                |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
-            !on_file().any(|sync| clears(sync) && sync.start > hit.until && sync.end < opened)
+            !on_file().any(|sync| is_whole_sync(history, sync) && sync.start > hit.until && sync.end < opened)
         })
     };
     (must_persist_writes || (changes_contents(call) && inherits()))
@@ -63,10 +61,28 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 /// Whether the call is a sync, a rename or a link of a file that a host which is meant had changed or created, and not
 /// synced or closed, when that host was lost or crashed. That is allowed until an `fsync` on any host has reported it,
 /// and afterwards once through each descriptor that was already open.
+///
+/// Another host's call needs more: a write that is not durable when it returns, and for a descriptor that was opened to
+/// append, one that was not made through such a descriptor.
 fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
         |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
+    let is_appender = |other: &Call| history.mode(other).is_some_and(|mode| mode.access == Access::Append);
+    let is_log = on_file().any(|other| matches!(other.request, Request::Append { .. }) || is_appender(other));
+    let concerns_call = |change: &Call| {
+        let is_buffered = change.writes() && !is_sync(history, change);
+        match is_appender(call) {
+            _ if change.host == call.host || creates(change) => true,
+            true => is_buffered && !is_appender(change),
+            // A new meta leader assumes that each writer of a log which does not return had appends pending.
+            false => is_buffered || is_log && change.writes(),
+        }
+    };
+    // A sync may leave lost appends alone, unless they are all that can explain its failure.
+    let clears = |sync: &Call| {
+        is_whole_sync(history, sync) && (!is_log || !sync.answered() && !was_struck(history, sync))
+    };
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
         let syncs = own().filter(|sync| persists(history, sync) && sync.answered() && sync.end < from);
@@ -78,10 +94,9 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> boo
         let is_own_sync = |change: &Call| is_sync(history, change) && change.answered() && change.end < from;
         let is_unsynced = |change: &Call| {
             (changes_contents(change) || creates(change))
+                && concerns_call(change)
                 && clean_at.is_none_or(|time| change.end > time && !is_own_sync(change))
         };
-        let clears =
-            |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
         let deadline =
             |sync: &Call| if sync.handle == call.handle { call.start } else { history.opened(call) };
         is_meant(host)
@@ -113,12 +128,27 @@ pub(super) fn is_sync(history: &History, call: &Call) -> bool {
     matches!(call.request, Request::Sync { .. }) || (call.writes() && is_synchronous)
 }
 
+/// Whether the call is an `fsync` that no fault of its own host can have cut short.
+fn is_whole_sync(history: &History, call: &Call) -> bool {
+    let timeline = &history.timeline;
+    matches!(call.request, Request::Sync { .. })
+        && matches!(call.reply, Reply::Done | Reply::Failed(libc::EIO))
+        && !timeline.crashed_during(call)
+        && !timeline
+            .losses_during(call.host, history.opened(call), call.end)
+            .any(|hit| hit.killed || call.start <= hit.until)
+}
+
+/// Whether the call's own host was lost or crashed while the descriptor was open.
+fn was_struck(history: &History, call: &Call) -> bool {
+    let (timeline, opened) = (&history.timeline, history.opened(call));
+    timeline.losses_during(call.host, opened, call.end).next().is_some()
+        || timeline.crashes_of(call.host).any(|crash| crash.from <= call.end && opened <= crash.until)
+}
+
 /// Such an error is reported once, and says nothing about the descriptor's own writes.
 fn reports_only_others_loss(history: &History, call: &Call) -> bool {
-    let (timeline, opened) = (&history.timeline, history.opened(call));
-    timeline.losses_during(call.host, opened, call.end).next().is_none()
-        && !timeline.crashes_of(call.host).any(|crash| crash.from <= call.end && opened <= crash.until)
-        && reports_loss_of(history, call, |host| host != call.host)
+    !was_struck(history, call) && reports_loss_of(history, call, |host| host != call.host)
 }
 
 fn forgotten_failures(history: &History) -> Vec<Violation> {
@@ -146,6 +176,7 @@ fn forgotten_failures(history: &History) -> Vec<Violation> {
 mod tests {
     use super::*;
     use crate::check::sketch::{Sketch, write};
+    use crate::history::Mode;
 
     const EIO: Reply = Reply::Failed(libc::EIO);
 
@@ -209,6 +240,39 @@ mod tests {
         for wrong in [fail_sync(&reported, "unsynced"), fail_sync(&sketch, "synced")] {
             assert_eq!(verdict(&wrong), ["an error reached an application"]);
         }
+    }
+
+    #[test]
+    fn another_host_may_report_only_a_loss_that_concerns_it() {
+        let [update, append] =
+            [Access::Update, Access::Append].map(|access| Mode { access, ..Mode::default() });
+        let record = || Request::Append { length: 8, stamp: 1 };
+        for (lost, change, reporter, is_allowed) in [
+            (append, record(), append, false),
+            (append, record(), update, true),
+            (update, write(0, 8, 1), append, true),
+            (Mode { flush: Flush::Always, ..update }, write(0, 8, 1), update, false),
+            (update, Request::Punch { offset: 0, length: 8 }, update, false),
+            (update, Request::Truncate { size: 0 }, update, false),
+        ] {
+            let mut sketch = Sketch::default();
+            let [lost, reporter] = [(1, lost), (0, reporter)]
+                .map(|(host, mode)| sketch.call(host, "file", Request::Open(mode), Reply::Done).id);
+            sketch.begin(lost, change.clone());
+            sketch.hit(1);
+            sketch.through(reporter, Request::Sync { data_only: false }, EIO);
+            assert_eq!(verdict(&sketch).is_empty(), is_allowed, "{change:?}");
+        }
+    }
+
+    #[test]
+    fn a_sync_that_failed_with_its_own_host_has_reported_nothing() {
+        let mut sketch = Sketch::default();
+        let [lost, struck] = [1, 2].map(|host| sketch.open_to_write(host, "file"));
+        sketch.through(lost, write(0, 8, 1), Reply::Done);
+        [1, 2].into_iter().for_each(|host| sketch.hit(host));
+        sketch.through(struck, Request::Sync { data_only: false }, Reply::Failed(libc::ENOTCONN));
+        assert!(verdict(&sketch.and(0, "file", Request::Sync { data_only: false }, EIO)).is_empty());
     }
 
     #[test]

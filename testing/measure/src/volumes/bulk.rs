@@ -161,6 +161,7 @@ impl Session {
     fn create(&mut self, parent: InodeId, numbers: Range<u64>, own: bool) -> Result<Vec<InodeInfo>> {
         let new = NewInode {
             renew_parent: false,
+            unsynced: Default::default(),
             kind: Kind::File,
             permissions: 0o644,
             uid: 1000,

@@ -79,7 +79,7 @@ fn follows_unsynced_write(call: &Call, calls: &[Call]) -> bool {
 }
 
 /// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
-/// or reported before the call. A rename does not say which file it moves, nor a failed create which it made.
+/// or reported before the call. For a host that is not frail, the change must be one that may be left unsynced. A rename does not say which file it moves, nor a failed create which it made.
 fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
     let creates = |other: &Call| matches!(other.request, Request::Open(_, opening) if opening.create);
     let is_nameless =
@@ -89,14 +89,49 @@ fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
         let between = |it: &&Call| change.time.end < it.time.start && it.time.end < call.time.start;
         calls.iter().filter(between).filter(|it| it.inode == change.inode).any(|it| {
             let is_saved = it.is_frail && change.errno().is_none() && it.errno().is_none();
-            matches!(it.request, Request::Sync) && (!it.is_frail || is_saved)
+            let may_skip_report = || it.errno().is_none() && has_appended(it, calls);
+            matches!(it.request, Request::Sync) && (!it.is_frail || is_saved) && !may_skip_report()
         })
     };
     let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
-    let changes = || earlier().filter(|it| is_about(it) && (creates(it) || it.request.changes_contents()));
+    let may_be_unsynced = |it: &Call| match it.request {
+        // A new meta leader assumes that each writer of a log which does not return had appends pending.
+        Request::Write { .. } | Request::Append { .. } => !is_synchronous(it, calls) || is_log(it, calls),
+        _ => call.is_frail && it.request.changes_contents(),
+    };
+    let changes = || earlier().filter(|it| is_about(it) && (creates(it) || may_be_unsynced(it)));
     earlier().any(is_nameless)
         || changes().any(|it| creates(it) || writes(it))
             && (changes().any(|it| !is_settled(it)) || may_repeat_a_report(call, calls))
+}
+
+/// The calls that the call's thread has made through the descriptor, from this call back to the `open`.
+fn through_descriptor<'a>(call: &'a Call, calls: &'a [Call]) -> impl Iterator<Item = &'a Call> {
+    let is_own =
+        |it: &&Call| (&it.host, it.thread) == (&call.host, call.thread) && it.time.start <= call.time.start;
+    let opened_at = calls
+        .iter()
+        .filter(is_own)
+        .rfind(|it| matches!(it.request, Request::Open(..)))
+        .map(|it| it.time.start);
+    calls.iter().filter(is_own).filter(move |it| Some(it.time.start) >= opened_at)
+}
+
+fn is_synchronous(call: &Call, calls: &[Call]) -> bool {
+    through_descriptor(call, calls).any(|it| matches!(it.request, Request::Open(_, opening) if opening.sync))
+}
+
+fn is_log(call: &Call, calls: &[Call]) -> bool {
+    calls.iter().any(|it| it.inode == call.inode && matches!(it.request, Request::Append { .. }))
+}
+
+fn has_appended(call: &Call, calls: &[Call]) -> bool {
+    through_descriptor(call, calls).any(|it| matches!(it.request, Request::Append { .. }))
+}
+
+/// Whether a sync says nothing of another host's change, because both descriptors append.
+fn may_ignore(sync: &Call, change: &Call, calls: &[Call]) -> bool {
+    sync.host != change.host && has_appended(sync, calls) && has_appended(change, calls)
 }
 
 /// Whether the call is its descriptor's first sync since another one reported a loss while it was open.
@@ -114,7 +149,7 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
 
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
 /// may have reported the change's loss, or the file may have been emptied.
-fn is_synced(change: &Call, on_file: &[&Call]) -> bool {
+fn is_synced(change: &Call, on_file: &[&Call], calls: &[Call]) -> bool {
     let may_clear_error = |call: &Call| match call.request {
         Request::Truncate(0) => true,
         Request::Open(_, opening) => opening.truncate,
@@ -123,7 +158,7 @@ fn is_synced(change: &Call, on_file: &[&Call]) -> bool {
     let later = || on_file.iter().filter(|call| call.time.end > change.time.start);
     let syncs =
         later().filter(|call| matches!(call.request, Request::Sync) && call.time.start > change.time.end);
-    let mut syncs = syncs.filter(|sync| sync.errno().is_none());
+    let mut syncs = syncs.filter(|sync| sync.errno().is_none() && !may_ignore(sync, change, calls));
     syncs.any(|sync| !later().any(|call| may_clear_error(call) && call.time.start < sync.time.end))
 }
 
@@ -197,7 +232,7 @@ fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event
 
 fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Event<contents::Step>> {
     let on_file = Vec::from_iter(calls.iter().filter(|call| call.inode == Some(inode)));
-    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file)));
+    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file, calls)));
     let steps = |call: &Call| match (&call.request, &call.answer) {
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
@@ -206,7 +241,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         {
             vec![contents::Step::Peek(at, 0)]
         }
-        _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
+        _ => contents::steps(call, geometry, doubt(call, &on_file, calls).is_some()),
     };
     let mut events = events(calls, steps);
     events.retain_mut(|event| {
@@ -217,7 +252,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
                 |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
             return !(call.is_frail && doubts.iter().any(overlaps));
         }
-        event.is_optional = doubt(call, &on_file).is_some();
+        event.is_optional = doubt(call, &on_file, calls).is_some();
         event.time.end = event.time.end.min(lock_passed_on(call, calls).unwrap_or(Duration::MAX));
         event.time.start <= event.time.end
     });
@@ -226,12 +261,12 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
 }
 
 /// For a change that may have been lost: from when it was made until its thread was told so.
-fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
+fn doubt(change: &Call, on_file: &[&Call], calls: &[Call]) -> Option<Range<Duration>> {
     use Request::{Allocate, Close, Sync, Truncate};
     let resizes = matches!(change.request, Truncate(_) | Allocate(_));
     if !change.is_frail
         || !(writes(change) || (resizes && change.errno().is_some()))
-        || is_synced(change, on_file)
+        || is_synced(change, on_file, calls)
     {
         return None;
     }

@@ -77,6 +77,35 @@ fn another_hosts_sync_covers_a_frail_hosts_write_or_fails() {
 }
 
 #[test]
+fn another_host_reports_neither_a_punch_nor_a_synchronous_write() {
+    let frail = |call| Call { is_frail: true, ..call };
+    let may_report = |sync, change| {
+        let open = call(0, 0..1, Request::Open('a', Opening { sync, ..Opening::default() }), Answer::Done);
+        let calls = [frail(open), frail(change), call(1, 4..5, Request::Sync, Answer::Failed(libc::EIO))];
+        may_report_a_loss(&calls[2], &calls)
+    };
+    assert!(may_report(false, write(0, 2..3, 0, 1..3)) && !may_report(true, write(0, 2..3, 0, 1..3)));
+    assert!(!may_report(false, call(0, 2..3, Request::Punch(0..1), Answer::Done)));
+}
+
+#[test]
+fn an_appenders_sync_leaves_the_report_of_lost_appends_to_others() {
+    let append =
+        |thread, time, cells| call(thread, time, Request::Append { cells, asks_where: false }, Answer::Done);
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let lost = || Answer::Failed(libc::EIO);
+    let history = [
+        frail(append(0, 0..1, 1..2)),
+        append(1, 2..3, 2..3),
+        call(1, 4..5, Request::Sync, Answer::Done),
+        call(2, 6..7, Request::Sync, lost()),
+        frail(call(0, 8..9, Request::Close, lost())),
+        read(10..11, &[2]),
+    ];
+    assert!(is_explained(SMALL, &history));
+}
+
+#[test]
 fn another_host_reports_only_unsynced_writes_and_only_once() {
     let (frail, lost) = (|call| Call { is_frail: true, ..call }, || Answer::Failed(libc::EIO));
     let sync = |thread, time, answer| call(thread, time, Request::Sync, answer);

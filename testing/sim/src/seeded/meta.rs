@@ -54,6 +54,7 @@ impl Meta {
             target: None,
             wants_ownership: false,
             renew_parent: false,
+            unsynced: Default::default(),
         };
         meta.inode = meta.node(Operation::Create { parent, name: "checkpoint".into(), inode }).inode;
         meta
@@ -61,7 +62,11 @@ impl Meta {
 
     /// Begins an ownership, and returns the file's size and layout too.
     pub fn grant(&mut self) -> (Epoch, u64, Layout) {
-        let node = self.node(Operation::Acquire { inode: self.inode, want: Want::Own });
+        let node = self.node(Operation::Acquire {
+            inode: self.inode,
+            want: Want::Own,
+            unsynced: Default::default(),
+        });
         let (mode, layout) = node.grant.expect("nobody else wants the file");
         (mode.epoch().expect("an owner has an epoch"), node.attributes.size, layout)
     }

@@ -82,7 +82,8 @@ fn a_withdrawn_call_never_takes_effect_unless_it_has_already() {
 fn a_withdrawn_large_append_holds_nobody_up_and_does_not_return_with_a_new_leader() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", CHUNK);
-    let order = Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None };
+    let order =
+        Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None, caller_waits: false };
     let Ok(Reply::OrderedDirect { ordered, .. }) = rig.call(A, order.clone()) else { panic!("not ordered") };
     let (sequence, serial) = (rig.peer(A).sequence, ordered.serial);
     assert_eq!(rig.withdraw(A, order), Some(Err(Error::Withdrawn)));

@@ -89,6 +89,7 @@ fn new_inode(kind: Kind) -> NewInode {
         target: None,
         wants_ownership: false,
         renew_parent: false,
+        unsynced: Default::default(),
     }
 }
 
@@ -111,7 +112,7 @@ fn truncate(inode: InodeId, size: u64) -> Operation {
 }
 
 fn acquire(inode: InodeId, want: Want) -> Operation {
-    Operation::Acquire { inode, want }
+    Operation::Acquire { inode, want, unsynced: Default::default() }
 }
 
 fn striped(indexes: std::ops::Range<u64>, generation: u64) -> Layout {

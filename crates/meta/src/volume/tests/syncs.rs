@@ -7,7 +7,7 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Through a descriptor that has just been opened.
 fn sync(inode: InodeId) -> Operation {
-    Operation::Sync { inode, known_loss: Serial(u64::MAX) }
+    Operation::Sync { inode, known_loss: Serial(u64::MAX), is_appender: false }
 }
 
 fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
@@ -51,8 +51,11 @@ fn a_report_clears_only_the_loss_that_it_saw() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", CHUNK);
     let drop_append_of = |rig: &mut Rig, client| {
-        rig.call(client, Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None })
-            .unwrap();
+        rig.call(
+            client,
+            Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None, caller_waits: false },
+        )
+        .unwrap();
         expire(rig, client);
         let Ok(Reply::DroppedWrites(serial)) = rig.call(B, sync(inode)) else { panic!("no loss") };
         serial
@@ -127,4 +130,28 @@ fn a_writer_that_returns_does_not_spoil_a_file_that_has_been_written_again() {
         rig.fail_over();
         [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     }
+}
+
+#[test]
+fn an_appender_is_not_told_of_appends_that_were_lost_with_the_leader() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    order(&mut rig, A, inode, 1);
+    lose_with_the_leader(&mut rig);
+    let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
+    assert_eq!(rig.call(B, appenders_sync.clone()), Ok(Reply::Done));
+    let Ok(Reply::DroppedWrites(serial)) = rig.call(B, sync(inode)) else { panic!("no loss") };
+    rig.call(B, Operation::ClearDroppedWrites { inode, serial }).unwrap();
+    assert_eq!(rig.call(B, appenders_sync), Ok(Reply::Done));
+}
+
+#[test]
+fn a_large_append_that_had_not_returned_is_no_dropped_write() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", CHUNK);
+    let order =
+        Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None, caller_waits: true };
+    rig.call(A, order).unwrap();
+    expire(&mut rig, A);
+    assert!(!has_dropped_writes(&mut rig, inode));
 }

@@ -241,7 +241,12 @@ impl Client {
             let append = DirectAppend::new(inode, bytes, &mut self.random);
             let length = append.length;
             self.direct_appends.insert(self.sequence + 1, append);
-            return Operation::OrderDirectAppend { inode, length, oldest_pending: oldest };
+            return Operation::OrderDirectAppend {
+                inode,
+                length,
+                oldest_pending: oldest,
+                caller_waits: false,
+            };
         }
         if self.random.random_ratio(1, 4) {
             return Operation::Append { inode, bytes };
@@ -640,9 +645,10 @@ impl Client {
                         .for_each(|it| it.is_suspected = true);
                 }
             }
-            (&Operation::Acquire { inode, want: Want::Status | Want::Read }, Ok(Reply::InodeInfo(info)))
-                if Some(inode) == self.log =>
-            {
+            (
+                &Operation::Acquire { inode, want: Want::Status | Want::Read, .. },
+                Ok(Reply::InodeInfo(info)),
+            ) if Some(inode) == self.log => {
                 self.looks.push((during.start, info.attributes.size));
             }
             _ => {}

@@ -73,6 +73,8 @@ struct World {
     frozen_until: Vec<catena_types::Moment>,
     /// The files of which a writer has lost its lease, restarted or given up. Only these may have dropped writes.
     with_lost_writers: BTreeSet<InodeId>,
+    /// Those of them in which that writer was the owner or had a range lease. Only these may have lost more than appends.
+    with_lost_buffers: BTreeSet<InodeId>,
     faulty: bool,
     extra: Extra,
     images: Images,
@@ -99,6 +101,7 @@ impl World {
             events: Vec::new(),
             chains: Chains::default(),
             with_lost_writers: BTreeSet::new(),
+            with_lost_buffers: BTreeSet::new(),
             faulty: true,
             extra,
             images: Images::default(),
@@ -151,18 +154,31 @@ impl World {
         self.check_dropped_writes();
     }
 
-    fn check_dropped_writes(&mut self) {
+    fn note_lost_writers(&mut self) {
         let silent = self.clients.iter().filter(|client| client.live_session(self.now.moment).is_none());
         self.with_lost_writers.extend(silent.flat_map(Client::appending_to));
-        for &(inode, writer) in self.volume.tree.writers.iter().chain(&self.standby.tree().writers) {
-            if !self.clients.iter().any(|client| client.live_session(self.now.moment) == Some(writer)) {
-                self.with_lost_writers.insert(inode);
+        for tree in [&self.volume.tree, self.standby.tree()] {
+            for &(inode, writer) in &tree.writers {
+                if !self.clients.iter().any(|client| client.live_session(self.now.moment) == Some(writer)) {
+                    self.with_lost_writers.insert(inode);
+                    let has_range = tree.range_leases_in(inode, 0..u64::MAX).any(|lease| lease.1 == writer);
+                    self.with_lost_buffers
+                        .extend((tree.write_epochs[&inode].owned || has_range).then_some(inode));
+                }
             }
         }
+    }
+
+    fn check_dropped_writes(&mut self) {
+        self.note_lost_writers();
         for (inode, state) in self.volume.tree.sync_states.iter().chain(&self.volume.unstored_sync_states) {
             assert!(
                 state.dropped.is_none() || self.with_lost_writers.contains(inode),
                 "{inode} lost no writer"
+            );
+            assert!(
+                state.loss_to_report(Serial(0), true).is_none() || self.with_lost_buffers.contains(inode),
+                "{inode} lost only appends"
             );
         }
     }
@@ -247,8 +263,11 @@ impl World {
             self.volume.raise_format_level(FormatLevel::NEWEST);
         }
         if let Request::Call(call) = &request {
-            self.with_lost_writers.extend(call.releases.iter().filter(|it| it.abandon).map(|it| it.inode));
+            let abandoned = call.releases.iter().filter(|it| it.abandon).map(|it| it.inode);
+            self.with_lost_writers.extend(abandoned.clone());
+            self.with_lost_buffers.extend(abandoned);
         }
+        self.note_lost_writers();
         self.tickets += 1;
         self.asked.insert(Ticket(self.tickets), client.map(|client| (client, request.clone())));
         self.volume.request(Ticket(self.tickets), request, self.now);

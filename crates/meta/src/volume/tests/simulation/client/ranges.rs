@@ -55,7 +55,7 @@ impl Ranges {
 
     pub fn note_answer(&mut self, operation: &Operation, response: &Response, asked: u64) {
         let (inode, bytes, size, layout) = match (operation, response) {
-            (&Operation::Acquire { inode, want: Want::Status }, Ok(Reply::InodeInfo(info))) => {
+            (&Operation::Acquire { inode, want: Want::Status, .. }, Ok(Reply::InodeInfo(info))) => {
                 (inode, 0..u64::MAX, info.attributes.size, None)
             }
             (Operation::Locate { inode, bytes }, Ok(Reply::InodeInfo(info))) => {
