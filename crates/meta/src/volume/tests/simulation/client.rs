@@ -444,6 +444,11 @@ impl Client {
         (now < self.valid_until).then_some(self.id)
     }
 
+    /// The files whose writes it has given up, in releases that have not been answered.
+    pub fn abandoning(&self) -> impl Iterator<Item = InodeId> {
+        self.calls.values().flat_map(|call| &call.releases).filter(|it| it.abandon).map(|it| it.inode)
+    }
+
     /// The files in which it has appends that are not durable.
     pub fn appending_to(&self) -> impl Iterator<Item = InodeId> {
         let asked = self.calls.values().filter_map(|call| self.record_of(call)).map(|record| record.0);

@@ -157,6 +157,10 @@ impl World {
     fn note_lost_writers(&mut self) {
         let silent = self.clients.iter().filter(|client| client.live_session(self.now.moment).is_none());
         self.with_lost_writers.extend(silent.flat_map(Client::appending_to));
+        for inode in self.clients.iter().flat_map(Client::abandoning) {
+            self.with_lost_writers.insert(inode);
+            self.with_lost_buffers.insert(inode);
+        }
         for tree in [&self.volume.tree, self.standby.tree()] {
             for &(inode, writer) in &tree.writers {
                 if !self.clients.iter().any(|client| client.live_session(self.now.moment) == Some(writer)) {
@@ -261,11 +265,6 @@ impl World {
     fn ask(&mut self, client: Option<usize>, request: Request) {
         if self.extra == Extra::Snapshots {
             self.volume.raise_format_level(FormatLevel::NEWEST);
-        }
-        if let Request::Call(call) = &request {
-            let abandoned = call.releases.iter().filter(|it| it.abandon).map(|it| it.inode);
-            self.with_lost_writers.extend(abandoned.clone());
-            self.with_lost_buffers.extend(abandoned);
         }
         self.note_lost_writers();
         self.tickets += 1;
