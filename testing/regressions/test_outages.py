@@ -11,6 +11,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -168,3 +169,40 @@ def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab)
     lab.each("start", head, middle, tail)
     assert lab.becomes_healthy()
     expect_contents(lab.path(2, "file"), before)
+
+
+def lose_a_write_while_the_third_drive_is_damaged(lab, passes):
+    """If the damage `passes`, the drive's index is whole at its second opening. Returns the file's path."""
+    lab.up(cache_mib=0)
+    *losers, third = lab.servers()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    lab.copy_disks("manager-0", *losers)
+    overwrite(here, b"new")
+    lab.signal(signal.SIGSTOP, "manager-0")
+    lab.power_cut(*losers, third)
+    lab.kill("manager-0")
+    lab.roll_back("manager-0", *losers)
+    with (lab.drive(third) / "index").open("r+b", buffering=0) as index:
+        pages = index.read()[8192:]
+        os.pwrite(index.fileno(), bytes(len(pages)), 8192)
+        lab.each("start", "manager-0")
+        lab.do("start", third, check=False)
+        wait_until(lambda: "damaged" in str(lab.status()), "the third drive is reported as damaged")
+        if passes:
+            os.pwrite(index.fileno(), pages, 8192)
+    lab.each("start", *losers)
+    return there
+
+
+def test_a_write_that_two_drives_lost_returns_with_a_drive_that_only_seemed_damaged(lab):
+    path = lose_a_write_while_the_third_drive_is_damaged(lab, passes=True)
+    assert lab.becomes_healthy()
+    expect_contents(path, b"new")
+
+
+@known_issue("damaged-drive-is-outvoted")
+def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(lab):
+    path = lose_a_write_while_the_third_drive_is_damaged(lab, passes=False)
+    found = attempt(read_file, path, seconds=30)
+    expect(found != b"old" or lab.status()["possibly_rolled_back"], "old data is served with no warning")

@@ -2,7 +2,7 @@
 //! them.
 //!
 //! After an outage a chain resumes without some of its copies if a holder has proved itself, or if the operator says
-//! so (`reconcile`, `trust`). The operator may be wrong. So the chain records its newest version at that moment, and
+//! so (`reconcile`, `trust`), and it waits for no damaged drive. The operator may be wrong, and the drive may open. So the chain records its newest version at that moment, and
 //! the former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
 //! copy, until it has reported its own newest version.
 //!
@@ -49,7 +49,7 @@ impl Planner {
         for target in Vec::from_iter(unreconciled.chain(chain.former.iter().copied())) {
             let is_known = chain.members_and_joiner().any(|membership| membership.target == target)
                 || chain.has_absentee(target);
-            if !is_known && !self.fleet.is_retired(&self.fleet.targets[&target]) {
+            if !is_known && !self.fleet.is_given_up(&self.fleet.targets[&target]) {
                 let was_holder = chain.is_unreconciled(target);
                 chain.absentees.push(Absentee { target, resumed_at, was_holder, stage: Away });
             }
@@ -83,7 +83,7 @@ impl Planner {
         resolution: Option<Resolution>,
     ) -> Option<AbsenteeStage> {
         let target = &self.fleet.targets[&absentee.target];
-        if chain.has_member(absentee.target) || self.fleet.is_retired(target) {
+        if chain.has_member(absentee.target) || self.fleet.is_given_up(target) {
             return None;
         }
         match (absentee.stage, resolution) {

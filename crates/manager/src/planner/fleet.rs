@@ -292,12 +292,16 @@ impl Fleet {
             .find(|other| other.record.drive_number == target.record.drive_number)
     }
 
-    /// Whether the target has been forgotten or replaced, or is too damaged to open, so that it is not expected back. A
-    /// damaged drive is reformatted only once every chain is served, so no chain may wait for that.
+    /// Whether the target has been forgotten or replaced, so that no chain needs its copies.
+    pub fn is_given_up(&self, target: &Target) -> bool {
+        target.record.intent == Intent::Forget || self.replacement(target).is_some()
+    }
+
+    /// Whether the target has been given up, or is too damaged to open, so that it is not expected back. A damaged drive
+    /// is reformatted only once every chain is served, so no chain may wait for that. It may open after all.
     pub fn is_retired(&self, target: &Target) -> bool {
         let mut bays = self.servers[&target.record.server].unusable.iter();
-        target.record.intent == Intent::Forget
-            || self.replacement(target).is_some()
+        self.is_given_up(target)
             || bays.any(|bay| bay.damaged == Some(target.record.id)) && !self.is_up(target)
     }
 

@@ -61,11 +61,20 @@ impl Planner {
         })
     }
 
+    /// The unreconciled replicas that are worth waiting for. One on a damaged drive is not, but it becomes an absentee.
+    fn expected_replicas(&self, chain: &ChainRecord) -> impl Iterator<Item = Membership> {
+        chain
+            .unreconciled
+            .iter()
+            .copied()
+            .filter(|it| !self.fleet.is_retired(&self.fleet.targets[&it.target]))
+    }
+
     /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.
     pub(super) fn count_comparison(&self, chain: &mut ChainRecord, joiner: TargetId) {
         chain.is_suspect &= !self.is_proven(chain, joiner);
         // The other drives of this chain are known to have lost writes, and nothing shows that the member has not.
-        let are_all_old = chain.unreconciled.iter().all(|&replica| self.fleet.is_old_copy(replica));
+        let are_all_old = self.expected_replicas(chain).all(|replica| self.fleet.is_old_copy(replica));
         chain.may_have_lost_writes |= chain.is_suspect && chain.members.len() == 1 && are_all_old;
     }
 
@@ -100,7 +109,7 @@ impl Planner {
     /// the two copies. An unproven chain compares every replica, so the order does not matter there.
     pub(super) fn may_share_domain(&self, chain: &ChainRecord, target: TargetId) -> bool {
         let are_all_there =
-            || chain.unreconciled.iter().all(|it| self.shares_domain(it.target, &chain.members));
+            || self.expected_replicas(chain).all(|it| self.shares_domain(it.target, &chain.members));
         chain.is_unreconciled(target)
             && (chain.is_suspect || chain.members.len() == 1 && (are_all_there() || self.is_wait_over(chain)))
     }
@@ -122,7 +131,7 @@ impl Planner {
         let mut unreconciled = std::mem::take(&mut chain.unreconciled);
         unreconciled.retain(|&membership| {
             let is_gone = self.fleet.is_old_copy(membership) && !needs_old_copies
-                || self.fleet.is_retired(&self.fleet.targets[&membership.target]);
+                || self.fleet.is_given_up(&self.fleet.targets[&membership.target]);
             let is_compared = chain.compared().any(|target| target == membership.target);
             !is_gone && !is_compared && !chain.has_member(membership.target)
         });
@@ -143,7 +152,7 @@ impl Planner {
         let is_fully_replicated = chain.members.len() >= usize::from(self.settings.copies);
         let has_enough = is_fully_replicated || chain.members.len() >= enough && !can_ask;
         let must_ask_all = chain.is_suspect && !Bug::TwoUnprovenTrusted.is_on();
-        let may_resume = chain.unreconciled.is_empty() || has_enough && !must_ask_all;
+        let may_resume = self.expected_replicas(chain).next().is_none() || has_enough && !must_ask_all;
         if let Some(newest) = self.newest_among_members(chain).filter(|_| was_reconciling && may_resume) {
             let unreconciled = &chain.unreconciled;
             chain.joiner.take_if(|(joiner, _)| unreconciled.iter().any(|it| it.target == joiner.target));

@@ -1,7 +1,7 @@
 //! Chains that lose all their members: what they wait for, and what the operator can bring them back from.
 
-use catena_types::heartbeat::Note;
-use catena_types::{ChainId, JoinStage};
+use catena_types::heartbeat::{BayInfo, Note, TargetReport};
+use catena_types::{ChainId, ChainVersion, JoinStage, Version};
 use catena_wire::manager::{Admin, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
@@ -91,6 +91,38 @@ fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
         cluster.until(seconds(4), |cluster| {
             cluster.takes_writes(CHAIN) && !cluster.chain(CHAIN).withholds_reads
         });
+        assert_eq!(cluster.status().possibly_rolled_back, []);
+    }
+}
+
+#[test]
+fn a_drive_that_is_too_damaged_to_open_is_not_waited_for_but_is_compared_if_it_opens_later() {
+    for is_reformatted in [false, true] {
+        let (mut cluster, [.., tail]) = two_return(3);
+        let drives = std::mem::take(&mut cluster.nodes[tail].heartbeat.targets);
+        let bay = |(number, drive): (u16, &TargetReport)| BayInfo {
+            number,
+            directory: String::new(),
+            problem: Some("damaged".into()),
+            damaged: Some(drive.id),
+        };
+        cluster.nodes[tail].heartbeat.unusable = (0..).zip(&drives).map(bay).collect();
+        cluster.restart(tail);
+        cluster.until(seconds(8), |cluster| cluster.all_take_writes());
+        cluster.fail_over(true);
+        cluster.run(seconds(5));
+        let node = &mut cluster.nodes[tail];
+        (node.heartbeat.targets, node.heartbeat.unusable) = (drives, Vec::new());
+        if is_reformatted {
+            cluster.restart_with_empty_drives(tail);
+        } else {
+            // It has only staged the write that the others have lost.
+            (node.highest, node.is_ahead) = (Version { chain: ChainVersion(1), sequence: 9 }, true);
+            reboot(&mut cluster, tail);
+            cluster.until(seconds(5), |cluster| cluster.members(CHAIN) == [tail]);
+            cluster.nodes[tail].is_ahead = false;
+        }
+        cluster.until_replicated(seconds(60));
         assert_eq!(cluster.status().possibly_rolled_back, []);
     }
 }
