@@ -14,12 +14,15 @@ the last, and a recall waits for that for up to 5 s. Still open, for calls of ov
 
 - Appends whose caller is hidden, asynchronous or uses `RWF_APPEND`, and those that keep another host waiting for 5 s. A request does not say whether
   more of its call follow. Assuming so would stall other hosts after every append that exactly fills a request.
+- Long appends through a descriptor whose earlier one was cut short by a bad address, or had its mount's process replaced. The mount miscounts their parts until a recall
+  has waited 5 s for a part that does not come, or the file is opened again.
 - Reads and overwrites, where a split falls inside a chunk. Ownership would serve there too, but the hosts that write slices of one checkpoint would
   then take turns, and each long read would stop the writers.
 
 **Cost.** Hosts with a kernel before Linux 6.13 need the setting before they next mount. A long append to a shared file recalls the other hosts' leases.
 If its caller is killed between two parts while another process keeps the descriptor open, the next recall waits the full 5 s.
 
-**Test.** `test_an_append_of_20_mib_is_stored_in_one_piece`, `test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start` and
+**Test.** `test_an_append_of_20_mib_is_stored_in_one_piece`, `test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones`,
+`test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start` and
 `test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start` in `testing/regressions/test_write_guarantees.py`.
 `test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece` shows what is open.

@@ -160,6 +160,26 @@ def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
 
 
+def test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones(lab):
+    lab.up()
+    large_path, small_path = lab.paths("log")
+    large, length = os.open(large_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC), 44 * MIB
+    small = os.open(small_path, os.O_WRONLY | os.O_APPEND)
+    os.write(large, b"\0")
+    lab.each("pause", *lab.servers())
+    appends = in_thread(lambda: [os.write(large, bytes([number]) * length) for number in range(1, 5)])
+    assert not appends.has_ended(1)
+    # A recall waits for 5 s.
+    assert not in_thread(os.write, small, b"\0").has_ended(6)
+    lab.each("resume", *lab.servers())
+    while not appends.has_ended():
+        os.write(small, b"\0")
+    assert appends.result() == [length] * 4
+    log = read_file(small_path)
+    split = [number for number in range(2, 5) if log.rindex(number) - log.index(number) >= length]
+    expect(not split, f"another host's records lie inside the appends {split}")
+
+
 @known_issue("long-calls-are-split")
 def test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece(lab):
     lab.up(hidden_callers=True)

@@ -3,6 +3,7 @@
 //! The parts stay together if this client owns the file from the first to the last. So they ask for ownership, and a
 //! recall waits for the last part. It does not wait for ever, since the caller may have been stopped or killed.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::inode::{Guard, Inode, State};
@@ -13,10 +14,20 @@ const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct LongAppends {
-    /// The call in progress, and how many of its bytes have yet to be written. The kernel makes one at a time.
-    current: Option<(Handle, u64)>,
+    /// The kernel makes one at a time.
+    current: Option<LongAppend>,
     /// The recalls that are being answered. No call begins meanwhile.
     pub recalls: usize,
+}
+
+struct LongAppend {
+    handle: Handle,
+    thread: u32,
+    /// Nothing else tells the last part from the others. A count that began in the middle of a call would be wrong for the
+    /// following calls too.
+    remaining_bytes: u64,
+    /// Each request that is being served has a clone.
+    requests: Arc<()>,
 }
 
 impl LongAppends {
@@ -25,30 +36,40 @@ impl LongAppends {
     }
 
     pub fn is_through(&self, handle: Handle) -> bool {
-        self.current.is_some_and(|(current, _)| current == handle)
+        self.current.as_ref().is_some_and(|call| call.handle == handle)
     }
 
     /// Counts off bytes that have been written through `handle`, or never will be.
     pub fn advance(&mut self, handle: Handle, bytes: u64) {
-        if let Some((_, remaining)) = self.current.filter(|_| self.is_through(handle)) {
-            self.current = (remaining > bytes).then(|| (handle, remaining - bytes));
+        if let Some(call) = self.current.as_mut().filter(|call| call.handle == handle) {
+            call.remaining_bytes = call.remaining_bytes.saturating_sub(bytes);
+            self.current.take_if(|call| call.remaining_bytes == 0);
         }
     }
 }
 
 impl Client {
-    /// Call before a [`Client::write_for_kernel`] that may be a part of a longer append. Unless that call is known
-    /// already, `call_bytes` is asked for its length.
-    pub fn keep_append_whole(&self, handle: Handle, call_bytes: impl FnOnce() -> Option<u64>) -> Result<()> {
+    /// Call before a [`Client::write_for_kernel`] that may be a part of a longer append by `thread`, and keep the result
+    /// until the request has been served. Unless that call is known already, `call_bytes` is asked for its length.
+    pub fn keep_append_whole(
+        &self,
+        handle: Handle,
+        thread: u32,
+        call_bytes: impl FnOnce() -> Option<u64>,
+    ) -> Result<Option<Arc<()>>> {
         let inode = &self.core.handles.writable(handle)?.inode;
-        if inode.state.lock().long_appends.is_through(handle) {
-            return Ok(());
+        let mut state = inode.state.lock();
+        // Another thread's call through this handle is over: its caller was killed.
+        state.long_appends.current.take_if(|call| call.handle == handle && call.thread != thread);
+        if let Some(call) = state.long_appends.current.as_ref().filter(|call| call.handle == handle) {
+            return Ok(Some(call.requests.clone()));
         }
-        let Some(bytes) = call_bytes() else { return Ok(()) };
-        let state = &mut inode.state.lock();
-        inode.wait_while(state, |state| state.long_appends.recalls > 0)?;
-        state.long_appends.current = Some((handle, bytes));
-        Ok(())
+        let Some(remaining_bytes) = Guard::unlocked(&mut state, call_bytes) else { return Ok(None) };
+        inode.wait_while(&mut state, |state| state.long_appends.recalls > 0)?;
+        let requests = Arc::new(());
+        state.long_appends.current =
+            Some(LongAppend { handle, thread, remaining_bytes, requests: requests.clone() });
+        Ok(Some(requests))
     }
 }
 
@@ -56,6 +77,7 @@ impl Client {
 pub(crate) fn await_last_part(inode: &Inode, state: &mut Guard<'_>) {
     let is_unfinished = |state: &mut State| state.owner.is_some() && state.long_appends.is_in_progress();
     if inode.changed.wait_while_until(state, is_unfinished, Instant::now() + MAX_RECALL_DELAY).timed_out() {
-        state.long_appends.current = None;
+        // A call that is only slow may be split, but its parts must still be counted.
+        state.long_appends.current.take_if(|call| Arc::strong_count(&call.requests) == 1);
     }
 }

@@ -1,6 +1,7 @@
 //! Open files and their bytes.
 
 use std::cell::{Cell, LazyCell};
+use std::sync::Arc;
 
 use catena_client::{
     Client, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
@@ -198,6 +199,7 @@ impl Adapter {
         let is_of_pages = is_write_back(&request);
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         let ends_with_sync = request.flags & libc::O_DSYNC != 0;
+        let _long_append;
         if is_of_pages {
             self.write_back(node, handle, request.offset, bytes)?;
         } else {
@@ -210,7 +212,12 @@ impl Adapter {
                 }
             };
             let write_options = WriteOptions { accepted: Some(&accepted), zero_copy, ends_with_sync };
-            self.write_or_refuse(node, Received { header, request, bytes }, write_options, &is_ambiguous)?;
+            _long_append = self.write_or_refuse(
+                node,
+                Received { header, request, bytes },
+                write_options,
+                &is_ambiguous,
+            )?;
         }
         if is_answered.get() {
             return Ok(None);
@@ -224,19 +231,21 @@ impl Adapter {
         Ok(Some(written))
     }
 
-    /// Sets `is_ambiguous` if the write may be an append, and its caller could not be inspected.
+    /// Sets `is_ambiguous` if the write may be an append, and its caller could not be inspected. Returns the result of
+    /// `keep_append_whole`.
     fn write_or_refuse(
         &self,
         node: u64,
         write: Received,
         write_options: WriteOptions,
         is_ambiguous: &Cell<bool>,
-    ) -> Result<()> {
+    ) -> Result<Option<Arc<()>>> {
         let Received { header, request, bytes } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
         let (mut expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
         let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
+        let mut long_append = None;
         if write.has_o_append() {
             // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be
             // found to confirm that, the write fails as on a kernel without the flag.
@@ -247,7 +256,8 @@ impl Adapter {
             if u64::from(request.size) >= self.device.min_part_bytes()
                 && !caller::is_in_other_namespace(header.pid)
             {
-                self.client.keep_append_whole(handle, || write.longer_append(&self.inspections)).errno()?;
+                let call_bytes = || write.longer_append(&self.inspections);
+                long_append = self.client.keep_append_whole(handle, header.pid, call_bytes).errno()?;
             }
         }
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
@@ -270,7 +280,7 @@ impl Adapter {
                 return Err(AMBIGUOUS);
             }
         }
-        outcome
+        outcome.map(|()| long_append)
     }
 
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
