@@ -15,8 +15,8 @@ Two things remain. `getcwd` sends no request, so it gives the old path until thi
 namespace all have the ID 0, so their requests cannot be paired, and **their `..` still leads to the old parent**.
 
 **Cost.** A path through `..` looks up the directory's name, which is usually cached. A rename from the moved directory to its old parent makes the same two
-checks, so it too fails with `ESTALE` until the new path has been used.
+checks, so the mount reads its paths. It fails with `ESTALE` only if one has a `..`, if it meets a symbolic link that has one, or if its caller cannot be inspected.
 
-**Test.** `test_a_working_directory_follows_another_hosts_move` and `test_dot_dot_fails_until_a_moved_directorys_new_path_is_used` in
-`testing/regressions/test_stale_kernel_state.py`, and for what remains `test_a_moved_working_directory_never_shows_its_old_place` and
-`test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent`.
+**Test.** `test_a_working_directory_follows_another_hosts_move`, `test_dot_dot_fails_until_a_moved_directorys_new_path_is_used` and
+`test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent` in `testing/regressions/test_stale_kernel_state.py`, and for what remains
+`test_a_moved_working_directory_never_shows_its_old_place`.

@@ -257,13 +257,25 @@ def test_the_descriptor_of_a_moved_directorys_old_parent_still_works(lab):
     expect(outcome is None, f"a call that follows no path gives {outcome}")
 
 
-@known_issue("dot-dot-leads-to-the-old-parent")
 def test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent(lab):
     lab.up()
     work_in_a_moved_directory(lab)
     write_file("result", b"done")
     outcome = attempt(os.rename, "result", lab.path(0, "running/result"))
     expect(outcome is None, f"the rename gives {outcome}")
+
+
+def test_a_rename_from_a_moved_directory_reaches_its_old_parent_only_without_dot_dot(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
+    write_file("result", b"done")
+    os.symlink("..", "up")
+    for path in ("../state", "up/state"):
+        attempt(os.rename, "result", path)
+        expect(read_file(lab.path(1, "running/state")) == b"running", f"{path} is the old parent's file")
+    old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
+    os.readlink("up")
+    os.rename("result", "result", dst_dir_fd=old_parent)
 
 
 def test_dot_dot_works_after_a_rename_in_one_parent_and_after_a_removal(lab):

@@ -44,7 +44,7 @@ impl Adapter {
         let reply = self.entry(header, parent, name, |dentry| {
             let found = self.client.lookup(dentry.parent, name);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
-            found
+            found.inspect(|found| self.note_symlink(header.pid, found))
         });
         match reply {
             Err(Errno::NOENT) if self.client.is_immutable(InodeId(header.node)) => {

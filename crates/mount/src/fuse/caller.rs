@@ -113,7 +113,10 @@ pub enum SystemCall {
     Truncate {
         descriptor: u32,
     },
-    Rename,
+    Rename {
+        /// The addresses of the old and the new path.
+        paths: [u64; 2],
+    },
     /// A call that checks an inode's attributes and follows no path, such as `fstat` or `fchdir`.
     OnDescriptor,
     Other,
@@ -189,11 +192,11 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
-        (libc::SYS_renameat2, _) => SystemCall::Rename,
+        (libc::SYS_renameat2, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_rename | libc::SYS_renameat, _) => SystemCall::Rename,
-        #[cfg(target_arch = "aarch64")]
-        (libc::SYS_renameat, _) => SystemCall::Rename,
+        (libc::SYS_rename, &[old, new, ..]) => SystemCall::Rename { paths: [old, new] },
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        (libc::SYS_renameat, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         (libc::SYS_fstat | libc::SYS_fchdir | libc::SYS_fchmod | libc::SYS_fchown, _)
         | (libc::SYS_fgetxattr | libc::SYS_fsetxattr | libc::SYS_fremovexattr, _)
         | (libc::SYS_utimensat, &[_, 0, ..]) => SystemCall::OnDescriptor,

@@ -206,6 +206,15 @@ impl CallerMemory {
         (!found.inodes.is_empty()).then_some(found)
     }
 
+    /// The path at `address`, without its closing zero.
+    pub fn path(&self, address: u64) -> Option<Vec<u8>> {
+        let mut path = vec![0; libc::PATH_MAX as usize];
+        // The read is short if the memory ends.
+        let length = self.file().ok()?.read_at(&mut path, address).ok()?;
+        path.truncate(path[..length].iter().position(|&byte| byte == 0)?);
+        Some(path)
+    }
+
     fn is_present(&self, addresses: Range<u64>) -> io::Result<bool> {
         let pages = addresses.start / page_size() as u64..addresses.end.div_ceil(page_size() as u64);
         let mut entries = vec![0u64; (pages.end - pages.start) as usize];
