@@ -227,18 +227,61 @@ def test_an_msync_that_sigterm_cuts_short_does_not_give_eintr(lab):
     expect(getattr(outcome, "errno", None) != errno.EINTR, "msync gives EINTR, though its stores are kept")
 
 
-@known_issue("read-after-munmap-misses-stores", sometimes=True)
-def test_another_host_sees_the_stores_after_munmap(lab):
-    lab.up()
+def stored_to_while_another_host_reads(lab):
+    """Host 0's modified mapping of an old file, and a descriptor that host 1 reads under a cached lease."""
     here, there = lab.paths("file")
     write_file(there, b"old")
     os.utime(there, (0, 0))
     mapping, reader = Mapping(opened(here), 3), os.open(there, os.O_RDONLY)
     mapping.store(0, b"new")
+    assert os.pread(reader, 3, 0) == b"old"
+    return mapping, reader
+
+
+def test_another_host_sees_the_stores_after_munmap(lab):
+    lab.up()
+    mapping, reader = stored_to_while_another_host_reads(lab)
     lab.do("cut", "mount-0")
-    if attempt(mapping.unmap, seconds=6) is None:
+    unmap = in_thread(mapping.unmap)
+    if not unmap.has_ended(3):  # After 2 s the pages are dropped.
+        lab.do("heal", "mount-0")
+    unmap.result()
+    found = os.pread(reader, 3, 0)
+    expect(found == b"new", f"munmap has returned, and another host reads {found}")
+
+
+@known_issue("read-after-munmap-misses-stores")
+def test_another_host_sees_the_stores_after_munmap_on_a_host_that_stays_cut_off(lab):
+    lab.up()
+    mapping, reader = stored_to_while_another_host_reads(lab)
+    lab.do("cut", "mount-0")
+    if attempt(mapping.unmap, seconds=20) is None:
         found = os.pread(reader, 3, 0)
         expect(found == b"new", f"munmap has returned, and another host reads {found}")
+
+
+@pytest.mark.parametrize("case", ["two hosts store", "truncate"])
+def test_every_host_sees_the_stores_after_munmap_during_a_drop(lab, case):
+    lab.up(mounts=3)
+    storing, size = 2 if case == "two hosts store" else 1, 64 * PAGE
+    for trial in range(10):
+        paths = [lab.path(host, f"file-{trial}") for host in range(3)]
+        write_file(paths[2], bytes(size + PAGE))
+        os.utime(paths[2], (0, 0))
+        files = [opened(path) for path in paths]
+        mappings = [Mapping(file, size) for file in files[:storing]]
+        for host, mapping in enumerate(mappings):
+            for offset in range(100 * host, size, PAGE):
+                mapping.store(offset, b"s")
+
+        def finish(host, files=files, mappings=mappings):
+            if case == "truncate":
+                os.ftruncate(files[host], size)
+            mappings[host].unmap()
+            return [os.pread(file, 1, size - PAGE + 100 * host) for file in files[host + 1 :] + files[:host]]
+
+        found = [call.result() for call in [in_thread(finish, host) for host in range(storing)]]
+        expect(found == [[b"s"] * 2] * storing, f"munmap has returned, and the other hosts read {found}")
 
 
 def test_a_host_with_modified_pages_can_truncate_the_file(lab):

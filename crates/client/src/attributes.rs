@@ -305,8 +305,21 @@ impl Core {
         let truncates = u32::from(changes.size.is_some());
         inode.state.lock().pages.truncates += truncates;
         let outcome = self.apply_changes(inode, file, changes);
+        if truncates > 0 && outcome.is_ok() {
+            self.own_for_write_backs(inode);
+        }
         inode.state.lock().pages.truncates -= truncates;
         outcome
+    }
+
+    /// The kernel holds write-backs up until a truncate returns. Those of an unfinished drop are then answered at once,
+    /// so other hosts' reads must wait for them. If this fails, the write-backs ask again and report the error.
+    fn own_for_write_backs(&self, inode: &Arc<Inode>) {
+        if self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().writable_opens > 0 {
+            // A recall of the truncate's cached lease would wait for the drop.
+            let release = self.release_early(inode, false, true);
+            let _ = self.acquire(inode, &mut inode.state.lock(), Want::Map, release);
+        }
     }
 
     fn apply_changes(

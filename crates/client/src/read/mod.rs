@@ -96,6 +96,7 @@ impl Core {
     ) -> Result<T> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
+        inode.wait_while(&mut state, State::may_miss_stores)?;
         inode.await_write_backs(&mut state)?;
         let (mut awaited, mut max_awaited) = (Duration::ZERO, FIRST_MAX_AWAITED);
         loop {

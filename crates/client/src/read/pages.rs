@@ -11,7 +11,7 @@
 //! A drop waits in the kernel for the reads and write-backs of the file's pages, so none of them may wait for the drop:
 //!
 //! - A page read that has not finished when a drop begins starts again under the next lease. The drop goes around it.
-//! - A write-back is answered at once during a drop, and applied later.
+//! - A write-back does not wait for ownership during a drop. It is answered first, and applied later.
 //!
 //! A lease can also be lost: it runs out, meta revokes it, or the drop takes too long. The pages are then *stale*
 //! until a drop in the background has finished.

@@ -358,6 +358,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | RequestQuota { .. }
             | List { .. }
             | CheckNames { .. }
+            | CheckReadersWait { .. }
             | GetXattr { .. }
             | ListXattrs { .. }
             | TestLock { .. }

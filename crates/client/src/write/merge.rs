@@ -7,7 +7,8 @@
 //! A file's write-backs are queued, and are applied in order by a task, or by a thread that gives the file up. The
 //! caller is answered before its write-back has been applied in two cases:
 //!
-//! - The file's pages are being dropped. The drop waits for the answer, and ownership may wait for the drop.
+//! - The file's pages are being dropped. The drop waits for the answer, and ownership may wait for the drop. `munmap`
+//!   returns with the answer, so under a cached lease meta must first say that every host's reads now wait for this one.
 //! - This host owns the file, and has memory to spare. It applies the queue before it gives the file up.
 //!
 //! Such a write-back counts as an unsynced write, and this host's later calls on the file wait for it. Pages are read
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::{Buffer, Moment};
-use catena_wire::meta::{LeaseMode, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, SESSION_LEASE, Want};
 use rustix::io::Errno;
 
 use super::{MAX_STEP_BYTES, owner, quota, range_of};
@@ -33,6 +34,10 @@ use crate::{Client, Error, Handle, Result, interrupt};
 /// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
 /// all can be answered and no more can come.
 const MAX_ANSWER_TIME: Duration = Duration::from_secs(2);
+/// Time enough for the lease of a dead reader to run out. A live one may need that queue for a drop of its own.
+const MAX_WAIT_FOR_READERS: Duration = SESSION_LEASE.saturating_mul(2);
+const FIRST_READERS_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_READERS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Changes the file's present bytes into those to be written, or says why that cannot be done. It is told whether
 /// another host may have written the file since the pages were read. It may run more than once.
@@ -49,6 +54,10 @@ pub(crate) struct WriteBacks {
     uncovered: u64,
     /// A thread is applying the first of the queue.
     is_applying: bool,
+    /// The generation of the cached lease for which meta is being asked whether other hosts' reads wait.
+    readers_asked: Option<u64>,
+    /// The same, once they do. Other hosts may have been told so too, and then have stores that come after ours.
+    readers_wait: Option<u64>,
 }
 
 struct WriteBack {
@@ -94,6 +103,19 @@ impl State {
     fn may_apply_write_backs(&self) -> bool {
         self.owner.is_some() && !self.is_mode_ending()
     }
+
+    /// Whether another host may have answered write-backs that a read under the present lease would miss.
+    pub fn may_miss_stores(&self) -> bool {
+        self.write_backs.readers_wait.is_some()
+            || (self.mode == LeaseMode::Cached && !self.write_backs.is_empty())
+    }
+
+    /// Whether a drop must wait until other hosts have stopped reading. One of stale pages waits for nothing.
+    fn must_stop_readers(&self) -> bool {
+        self.mode == LeaseMode::Cached
+            && self.covers_pages()
+            && self.write_backs.readers_wait != Some(self.lease_generation)
+    }
 }
 
 impl Inode {
@@ -132,15 +154,16 @@ impl Client {
                 && state.may_apply_write_backs()
                 && !state.pages.are_leaving()
                 && inode.session.is_valid();
-            state.write_backs.applied < number
-                && !may_answer
-                && !core.inodes.invalidator.is_dropping(inode.id)
+            state.write_backs.applied < number && !may_answer
         };
+        let is_dropping = || core.inodes.invalidator.is_dropping(inode.id);
         let stalls_at = Moment::now() + MAX_ANSWER_TIME;
-        let waited = inode.wait_while(state, |state| must_wait(state) && Moment::now() < stalls_at);
-        if must_wait(state) {
+        let waited =
+            inode.wait_while(state, |state| must_wait(state) && !is_dropping() && Moment::now() < stalls_at);
+        if must_wait(state) && !is_dropping() {
             state.drop_pages(false);
         }
+        let waited = waited.and_then(|()| core.stop_readers(inode, state, number));
         if state.write_backs.applied < number {
             state.write_backs.answered = state.write_backs.answered.max(number);
             state.mark_unsynced()?;
@@ -150,6 +173,20 @@ impl Client {
 }
 
 impl Core {
+    /// Waits until no other host can read the file without the write-back `number`, if that can be had.
+    fn stop_readers(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, number: u64) -> Result<()> {
+        let must_wait = |state: &State| state.write_backs.applied < number && state.must_stop_readers();
+        let generation = Some(state.lease_generation);
+        if must_wait(state)
+            && std::mem::replace(&mut state.write_backs.readers_asked, generation) != generation
+        {
+            // The call does not return while meta is out of reach, and the pages must go when their lease ends.
+            let inode = inode.clone();
+            self.tasks.run(move || ask_about_readers(&inode, generation));
+        }
+        inode.wait_while(state, |state| must_wait(state) && state.write_backs.readers_asked == generation)
+    }
+
     /// Runs until the file's queue is empty.
     fn empty_write_backs(self: &Arc<Self>, inode: &Arc<Inode>) {
         let state = &mut inode.state.lock();
@@ -162,6 +199,15 @@ impl Core {
                 finish(inode, state, count, if count == 0 { Ok(()) } else { Err(error) });
             }
         }
+        // The next lease comes only after the other hosts' stores.
+        let Some(generation) = state.write_backs.readers_wait else { return };
+        if state.owner.is_some()
+            && let Ok(release) = self.give_up_mode(inode, state, AfterCommit::Release)
+        {
+            Guard::unlocked(state, || inode.session.release(&[release]));
+        }
+        state.write_backs.readers_wait.take_if(|it| *it == generation);
+        inode.changed.notify_all();
     }
 
     /// Applies the write-backs that are queued now, for as long as this host owns the file. It asks for no lease, so the
@@ -247,6 +293,26 @@ impl Core {
         let is_current = state.lease_generation == lease_generation && inode.session.is_valid();
         is_current.then(|| outcome.map(|()| bytes)).transpose()
     }
+}
+
+/// Asks meta until other hosts' reads wait. It cannot be known after an error, as from a leader of protocol version 7.
+fn ask_about_readers(inode: &Inode, generation: Option<u64>) {
+    let is_needed =
+        |state: &State| Some(state.lease_generation) == generation && !state.write_backs.is_empty();
+    let (ends_at, mut interval) = (Moment::now() + MAX_WAIT_FOR_READERS, FIRST_READERS_INTERVAL);
+    let is_read = || {
+        matches!(inode.session.call(Operation::CheckReadersWait { inode: inode.id }), Ok(Reply::StillRead))
+    };
+    while is_read() && Moment::now() < ends_at && is_needed(&inode.state.lock()) {
+        std::thread::sleep(interval);
+        interval = MAX_READERS_INTERVAL.min(2 * interval);
+    }
+    let state = &mut *inode.state.lock();
+    if is_needed(state) {
+        state.write_backs.readers_wait = generation;
+    }
+    state.write_backs.readers_asked.take_if(|it| Some(*it) == generation);
+    inode.changed.notify_all();
 }
 
 /// Removes the first `count` write-backs from the queue.

@@ -303,6 +303,9 @@ impl Volume {
                 self.resume_writing(client, *inode, *epoch, *unsynced)?;
                 return Ok(Reply::Done);
             }
+            Operation::CheckReadersWait { inode } => {
+                return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });
+            }
             Operation::AwaitFence { inode } => return self.await_fence(*inode).map(|()| Reply::Done),
 
             Operation::Create { parent, name, inode } => {

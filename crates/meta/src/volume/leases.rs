@@ -213,6 +213,17 @@ impl Volume {
         self.notify(client, Gate::default(), Notice::Recall(recall));
     }
 
+    /// Whether nobody can read the file before `client` has had the ownership that it wants for its stores. New readers
+    /// queue behind that request, so only the holders of leases matter.
+    pub(super) fn do_readers_wait(&self, client: ClientId, inode: InodeId) -> bool {
+        let storing = self.waiters.with_stores(inode);
+        let is_unused = |&right: &Right| {
+            let is_stopped = |holder| right == Right::Cached && storing.contains(&holder);
+            !self.may_be_unreclaimed(inode, right) && self.leases.holders_of(inode, right).all(is_stopped)
+        };
+        storing.contains(&client) && Right::MODES.iter().all(is_unused)
+    }
+
     /// Whether a session that has not come back since the failover may hold the right.
     fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
         if !self.sessions.is_any_unreclaimed() || inode >= self.first_own_inode {

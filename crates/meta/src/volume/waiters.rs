@@ -33,6 +33,11 @@ impl Waiter {
         self.operation.record().map(|record| record.len()).filter(is_large).unwrap_or(0)
     }
 
+    /// Such a call goes ahead of all others.
+    fn is_for_stores(&self) -> bool {
+        matches!(self.operation, Operation::Acquire { want: Want::WriteBack, .. })
+    }
+
     pub fn context(&self) -> CallContext {
         let reads_only = matches!(
             self.operation,
@@ -79,10 +84,17 @@ impl Waiters {
     pub fn park(&mut self, inode: InodeId, waiter: Waiter) {
         self.bulk_bytes += waiter.bulk_bytes();
         let parked = self.parked.entry(inode).or_default();
-        let goes_first =
-            |it: &Waiter| matches!(it.operation, Operation::Acquire { want: Want::WriteBack, .. });
-        let position = if goes_first(&waiter) { parked.partition_point(goes_first) } else { parked.len() };
-        parked.insert(position, waiter);
+        if waiter.is_for_stores() {
+            self.blocked.insert(inode);
+            parked.insert(parked.partition_point(Waiter::is_for_stores), waiter);
+        } else {
+            parked.push(waiter);
+        }
+    }
+
+    /// The clients that wait to write back their stores to the file.
+    pub fn with_stores(&self, inode: InodeId) -> BTreeSet<ClientId> {
+        self.on(inode).into_iter().flatten().take_while(|it| it.is_for_stores()).map(|it| it.client).collect()
     }
 
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].

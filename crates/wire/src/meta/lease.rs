@@ -78,7 +78,8 @@ pub enum Want {
     /// protocol version 8.
     Cache,
     /// As `Own`, but ahead of the calls that are waiting. It is for stores to a mapping, which were made under a lease
-    /// that those calls are recalling. Since protocol version 8.
+    /// that those calls are recalling. The caller reads nothing under that lease once it has asked. Since protocol
+    /// version 8.
     WriteBack,
     /// As `Own`, for pages that may never be modified. Since protocol version 8.
     Map,

@@ -733,6 +733,12 @@ pub enum Operation {
         /// The serial of the notice.
         query: Serial,
     },
+    /// Asks whether every read of the file now waits for the caller's request for [`Want::WriteBack`]. It never waits
+    /// itself: the answer is [`Reply::StillRead`] if some client can still read under its lease.
+    CheckReadersWait {
+        /// The file that has been stored to.
+        inode: InodeId,
+    },
 }
 
 impl Operation {
@@ -954,6 +960,8 @@ pub enum Reply {
         /// The encoded [`Reply`] to the join or the call. No message contains its own type.
         reply: Bytes,
     },
+    /// Answers [`Operation::CheckReadersWait`] if they do not wait yet.
+    StillRead,
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
