@@ -9,14 +9,14 @@ faults never returned, and its pages stayed stale. This came with [the lease for
 send, and the drop waited for that page.
 
 **Fix.** Once 128 page reads wait for a lease or for their turn, those that are sure to be read-ahead fail. The kernel reads such a page again when it is needed. And no page
-read waits for a drop for longer than 60 s after the lease has gone back.
+read waits for a drop for longer than 60 s after the lease has gone back. A drop that a new read has stopped goes on from where it was. It used to start
+again, and so never ended beside a thread that asked for read-ahead without pause.
 
 **What remains.** A hidden caller's read of one page, or of an aligned power of two of pages, may be a page fault's own, which must not fail. If 1,536 of
 those wait, the other host's write takes 60 s, the mapping is stale for up to 60 s more, and the mount's page faults wait for both. The number is 256 on a
-mount whose supervisor is of the last release. And a thread that asks for read-ahead without pause, and never uses a page, holds the drop up until it stops.
-The other host's write waits for it, for 60 s at most, after which the mapping can be stale.
+mount whose supervisor is of the last release.
 
 **Cost.** Pages whose read-ahead failed are read one at a time, unless they are dropped first.
 
 **Test.** `test_read_ahead_does_not_block_a_drop_of_pages` in `testing/regressions/test_stale_kernel_state.py`. Its case of single pages and a hidden
-caller is expected to fail.
+caller is expected to fail. `test_endless_read_ahead_does_not_hold_up_another_hosts_writes` is in the same file.

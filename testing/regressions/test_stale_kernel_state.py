@@ -143,6 +143,27 @@ def test_read_ahead_does_not_block_a_drop_of_pages(lab, caller, pages):
     assert mapping.try_load(size - 1, 1) == b"5"
 
 
+def test_endless_read_ahead_does_not_hold_up_another_hosts_writes(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    size = 4096 * MIB
+    write_file(there, b"0", size - 1)
+    mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
+
+    def prefetch():
+        random.seed()
+        while True:
+            offset = random.randrange(size // PAGE - 3) * PAGE
+            checked(libc.madvise(mapping.address + offset, 3 * PAGE, mmap.MADV_WILLNEED))
+
+    for _ in range(3):
+        in_process(prefetch)
+    for digit in (b"1", b"2", b"3"):
+        mapping.load(size - 1, 1)
+        expect(attempt(write_file, there, digit, size - 1, seconds=30) is None, "the write waits")
+        expect(mapping.load(size - 1, 1) == digit, "the mapping is stale")
+
+
 @pytest.mark.parametrize(
     "fault",
     [

@@ -3,7 +3,7 @@
 //! The kernel drops pages in order, and waits for each that is being read. Such a read may be waiting for a lease that
 //! this host gets only after the drop, or for a chain that is down. Its pages hold nothing yet, so the drop goes around
 //! them. A read can also begin during the drop and stop it. That attempt is then left to end by itself, and another
-//! takes its place.
+//! goes on from where it was, so that a drop ends however many reads begin.
 //!
 //! Page reads and this host's changes to the same bytes take turns, in the order of their arrival. So no page shows the
 //! old bytes once a `read` can see the new.
@@ -11,7 +11,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
@@ -125,18 +125,22 @@ impl PageReads {
 
     /// Returns once the kernel has written back and dropped every page in `bytes` that it had read before this call.
     pub fn drop_other_pages(&self, device: &Arc<Device>, node: u64, bytes: &Range<u64>) {
-        while !self.try_to_drop(device, node, bytes) {}
+        let reached = Arc::new(AtomicU64::new(bytes.start));
+        while !self.try_to_drop(device, node, &reached, bytes.end) {}
     }
 
-    fn try_to_drop(&self, device: &Arc<Device>, node: u64, bytes: &Range<u64>) -> bool {
-        let (gaps, latest) = self.gaps(node);
+    /// Drops the pages from `reached` to `end`, and raises `reached` as it goes.
+    fn try_to_drop(&self, device: &Arc<Device>, node: u64, reached: &Arc<AtomicU64>, end: u64) -> bool {
+        let (bytes, (gaps, latest)) = (reached.load(Relaxed)..end, self.gaps(node));
         let gaps = gaps.into_iter().map(|gap| gap.start.max(bytes.start)..gap.end.min(bytes.end));
         let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
         let (is_replaced, (finish, finished)) = (Arc::new(AtomicBool::new(false)), sync_channel(1));
-        let (device, stops) = (device.clone(), is_replaced.clone());
+        let (device, stops, reached) = (device.clone(), is_replaced.clone(), reached.clone());
         let attempt = move || {
-            let wanted = gaps.into_iter().take_while(|_| !stops.load(Relaxed));
-            wanted.for_each(|gap| device.drop_some_pages(node, gap));
+            for gap in gaps.into_iter().take_while(|_| !stops.load(Relaxed)) {
+                device.drop_some_pages(node, gap.clone());
+                reached.fetch_max(gap.end, Relaxed);
+            }
             let _ = finish.send(());
         };
         if std::thread::Builder::new().name("drop-pages".into()).spawn(attempt).is_err() {
