@@ -79,9 +79,13 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> boo
             false => is_buffered || is_log && change.writes(),
         }
     };
-    // A sync may leave lost appends alone, unless they are all that can explain its failure.
+    let appends = |sync: &Call| {
+        is_appender(sync)
+            || on_file().any(|it| it.handle == sync.handle && matches!(it.request, Request::Append { .. }))
+    };
+    // An appender's sync may leave lost appends alone, unless they are all that can explain its failure.
     let clears = |sync: &Call| {
-        is_whole_sync(history, sync) && (!is_log || !sync.answered() && !was_struck(history, sync))
+        is_whole_sync(history, sync) && (!appends(sync) || !sync.answered() && !was_struck(history, sync))
     };
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
@@ -262,6 +266,21 @@ mod tests {
             sketch.hit(1);
             sketch.through(reporter, Request::Sync { data_only: false }, EIO);
             assert_eq!(verdict(&sketch).is_empty(), is_allowed, "{change:?}");
+        }
+    }
+
+    #[test]
+    fn only_an_appenders_sync_may_succeed_and_leave_lost_appends_for_a_later_one() {
+        for (access, is_allowed) in [(Access::Append, true), (Access::Update, false)] {
+            let mut sketch = Sketch::default();
+            let [lost, first] = [(1, Access::Append), (0, access)].map(|(host, access)| {
+                sketch.call(host, "file", Request::Open(Mode { access, ..Mode::default() }), Reply::Done).id
+            });
+            sketch.through(lost, Request::Append { length: 8, stamp: 1 }, Reply::Done);
+            sketch.hit(1);
+            sketch.through(first, Request::Sync { data_only: false }, Reply::Done);
+            let sketch = sketch.and(0, "file", Request::Sync { data_only: false }, EIO);
+            assert_eq!(verdict(&sketch).is_empty(), is_allowed);
         }
     }
 

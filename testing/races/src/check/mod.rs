@@ -78,9 +78,14 @@ fn follows_unsynced_write(call: &Call, calls: &[Call]) -> bool {
     own().any(|other| writes(other) && other.time.start <= call.time.end && !is_synced(other))
 }
 
-/// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
-/// or reported before the call. For a host that is not frail, the change must be one that may be left unsynced. A rename does not say which file it moves, nor a failed create which it made.
 fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
+    may_be_first_report(call, calls) || may_repeat_a_report(call, calls)
+}
+
+/// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
+/// or reported before the call. For a host that is not frail, the change must be one that may be left unsynced. A rename
+/// does not say which file it moves, nor a failed create which it made.
+fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
     let creates = |other: &Call| matches!(other.request, Request::Open(_, opening) if opening.create);
     let is_nameless =
         |other: &Call| creates(other) && matches!(other.errno(), Some(libc::EIO | libc::ESTALE));
@@ -101,8 +106,7 @@ fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
     };
     let changes = || earlier().filter(|it| is_about(it) && (creates(it) || may_be_unsynced(it)));
     earlier().any(is_nameless)
-        || changes().any(|it| creates(it) || writes(it))
-            && (changes().any(|it| !is_settled(it)) || may_repeat_a_report(call, calls))
+        || changes().any(|it| creates(it) || writes(it)) && changes().any(|it| !is_settled(it))
 }
 
 /// The calls that the call's thread has made through the descriptor, from this call back to the `open`.
@@ -134,7 +138,7 @@ fn may_ignore(sync: &Call, change: &Call, calls: &[Call]) -> bool {
     sync.host != change.host && has_appended(sync, calls) && has_appended(change, calls)
 }
 
-/// Whether the call is its descriptor's first sync since another one reported a loss while it was open.
+/// Whether the call is its descriptor's first sync since another one made the first report of a loss while it was open.
 fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
     let on_file = || calls.iter().filter(|it| it.inode == call.inode);
     let is_own = |it: &&Call| (&it.host, it.thread) == (&call.host, call.thread);
@@ -144,7 +148,9 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
     let mut reports =
         on_file().filter(|it| !is_own(it) && matches!(it.request, Request::Sync) && it.errno().is_some());
     matches!(call.request, Request::Sync)
-        && reports.any(|it| it.time.end > checked_at && it.time.start < call.time.end)
+        && reports.any(|it| {
+            it.time.end > checked_at && it.time.start < call.time.end && may_be_first_report(it, calls)
+        })
 }
 
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync

@@ -123,6 +123,8 @@ fn a_descriptor_that_was_open_repeats_a_report_once() {
     let lost = Call { is_frail: true, ..write(0, 2..3, 0, 1..3) };
     let history = [open, lost, report(2, 4..5), report(1, 6..7), report(1, 8..9)];
     assert!(is_explained(SMALL, &history[..4]) && !is_explained(SMALL, &history));
+    let [open, lost, first, repeated, _] = history;
+    assert!(!is_explained(SMALL, &[open, lost, first, repeated, report(2, 8..9)]));
 }
 
 #[test]
