@@ -82,7 +82,12 @@ fn slices_go_around_a_hung_drive_and_the_losing_copies_are_collected() {
     let (chains, inode) = (Chains::of(&cluster), files[0].inode);
     files.into_iter().for_each(File::close);
     // A loser that lands after its deletion waits for the first sweep of the volume.
-    eventually("one copy of each chunk is left", || chains.chunks_of(inode).len() == 1 + 13);
+    eventually("one copy of each chunk is left", || {
+        let mut indexes = Vec::from_iter(chains.chunks_of(inode).iter().map(|(_, chunk)| chunk.index));
+        indexes.sort_unstable();
+        // If the last call was written through, meta has bound up to three empty chunks after it.
+        (112..=115).any(|last| indexes.iter().copied().eq([0].into_iter().chain(100..=last)))
+    });
 }
 
 #[test]
