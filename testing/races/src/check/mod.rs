@@ -278,6 +278,13 @@ fn doubt(change: &Call, on_file: &[&Call], calls: &[Call]) -> Option<Range<Durat
     }
     let mut later =
         on_file.iter().filter(|call| call.thread == change.thread && call.time.start >= change.time.start);
-    let word = later.find(|call| call.errno() == Some(libc::EIO) || matches!(call.request, Sync | Close))?;
+    // Once a write has failed, so does every truncate through its descriptor. That says nothing about later writes.
+    let earlier = on_file.iter().filter(|it| it.thread == change.thread && it.time.start < change.time.start);
+    let mut since_open = earlier.rev().take_while(|it| !matches!(it.request, Request::Open(..)));
+    let follows_failure = writes(change) && since_open.any(|it| writes(it) && it.errno() == Some(libc::EIO));
+    let tells = |call: &Call| {
+        call.errno() == Some(libc::EIO) && !(follows_failure && matches!(call.request, Truncate(_)))
+    };
+    let word = later.find(|call| tells(call) || matches!(call.request, Sync | Close))?;
     word.errno().map(|_| change.time.start..word.time.end)
 }

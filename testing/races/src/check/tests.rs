@@ -185,6 +185,23 @@ fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_
 }
 
 #[test]
+fn a_truncate_that_fails_after_a_failed_write_reports_no_loss_of_a_later_write() {
+    let crashing = |call| Call { is_frail: true, may_crash: true, ..call };
+    let history = |closed| {
+        [
+            crashing(Call { answer: Answer::Failed(libc::EIO), ..write(0, 0..1, 0, 1..2) }),
+            crashing(write(0, 2..3, 0, 2..3)),
+            crashing(call(0, 4..5, Request::Truncate(1), Answer::Failed(libc::EIO))),
+            crashing(Call { thread: 0, ..read(6..7, &[2]) }),
+            crashing(call(0, 8..9, Request::Close, closed)),
+            read(10..11, &[]),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(Answer::Failed(libc::EIO))));
+    assert!(!is_explained(SMALL, &history(Answer::Done)));
+}
+
+#[test]
 fn only_one_of_two_rivals_wins_a_name_or_a_lock() {
     let exclusive = Request::Open('a', Opening { create: true, exclusive: true, ..Opening::default() });
     let lock = Request::Lock(catena_client::LockKind::Write);
