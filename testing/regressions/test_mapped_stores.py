@@ -6,6 +6,7 @@ import fcntl
 import os
 import signal
 import struct
+import time
 import urllib.request
 
 import pytest
@@ -362,6 +363,37 @@ def test_a_new_size_zeroes_none_of_another_hosts_bytes_in_a_page_that_is_being_r
         mapping.sync()
         found = read_file(there, 0, PAGE)
         expect(found == b"c" + b"b" * (PAGE - 1), f"the file has {found.count(0)} zeros")
+
+
+def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):
+    lab.up()
+    names, synced, done = [f"file-{number}" for number in range(8)], [], lab.scratch / "done"
+
+    def repeat(function, *arguments):
+        while not done.exists():
+            function(*arguments)
+            time.sleep(0.005)
+
+    def watch(name):
+        descriptor = os.open(lab.path(1, name), os.O_RDONLY)
+        in_thread(repeat, attempt, os.pread, descriptor, 1, 0)
+        repeat(attempt, Mapping(descriptor, PAGE, writable=False).try_load, 0, 1)
+
+    def write(descriptor):
+        os.pwrite(descriptor, b"x", 0)
+        synced.append(attempt(os.fsync, descriptor))
+
+    for name in names:
+        write_file(lab.path(0, name), bytes(PAGE))
+        in_process(watch, name)
+    writers = [in_thread(repeat, write, os.open(lab.path(0, name), os.O_WRONLY)) for name in names]
+    for _ in range(20):
+        enough = len(synced) + 5 * len(names)
+        wait_until(lambda enough=enough: len(synced) > enough, "the writers go on")
+        lab.crash("mount-1")
+    done.touch()
+    expect(all(writer.outcome() is None for writer in writers), "a write hangs or fails")
+    expect(set(synced) == {None}, f"fsync gives {set(synced)}")
 
 
 def read_slowly_into_a_mapping(lab, meanwhile, may_be_refused=False):
