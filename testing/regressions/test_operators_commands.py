@@ -1,5 +1,6 @@
 """The commands and procedures of docs/operations.md, on clusters that have faults."""
 
+import fcntl
 import os
 
 from harness import (
@@ -37,6 +38,10 @@ def test_a_drive_can_be_moved_while_its_old_server_runs(lab):
     moved = lab.drive("storage-0", 1).rename(lab.scratch / "moved")
     for fault in moved.glob("*fault*"):
         fault.unlink()
+    # A drive that is really moved leaves its old server's lock behind.
+    directory = os.open(moved, os.O_RDONLY)
+    in_thread(fcntl.flock, directory, fcntl.LOCK_EX).result()
+    os.close(directory)
     command = lab.command_line("storage-1")
     lab.kill("storage-1")
     server = lab.spawn(*command, "--drive", moved)

@@ -102,7 +102,11 @@ class Lab:
 
     def is_running(self, node):
         try:
-            return process_fields(self.pid(node))[0] != "Z"
+            pid = self.pid(node)
+            # A busy machine reuses an id within seconds. Only this sandbox's processes have its TMPDIR.
+            environment = Path(f"/proc/{pid}/environ").read_bytes()
+            is_another = environment and bytes(self.scratch) not in environment
+            return not is_another and process_fields(pid)[0] != "Z"
         except (FileNotFoundError, ProcessLookupError):
             return False
 
