@@ -417,8 +417,9 @@ fn durable_writes(calls: &[Call]) -> HashSet<u64> {
     for call in calls {
         match (&call.request, call.handle) {
             (Request::Open(mode), _) if mode.flush != Flush::OnRequest => _ = synchronous.insert(call.id),
-            (Request::Sync { .. } | Request::Close, Some(handle)) => {
-                durable.extend(unsynced.remove(&handle).into_iter().flatten().filter(|_| call.answered()));
+            // A descriptor that has lost a write keeps failing, so a success covers the writes before a failure too.
+            (Request::Sync { .. } | Request::Close, Some(handle)) if call.answered() => {
+                durable.extend(unsynced.remove(&handle).into_iter().flatten());
             }
             (_, Some(handle)) if call.writes() && synchronous.contains(&handle) => {
                 _ = durable.insert(call.id)

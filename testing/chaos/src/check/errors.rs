@@ -150,9 +150,10 @@ fn was_struck(history: &History, call: &Call) -> bool {
         || timeline.crashes_of(call.host).any(|crash| crash.from <= call.end && opened <= crash.until)
 }
 
-/// Such an error is reported once, and says nothing about the descriptor's own writes.
-fn reports_only_others_loss(history: &History, call: &Call) -> bool {
-    !was_struck(history, call) && reports_loss_of(history, call, |host| host != call.host)
+/// Such an error is reported once, and says nothing about the descriptor's own writes. If a later sync or close
+/// succeeds, they count as durable, so the workload's check finds it if they were lost after all.
+fn may_report_others_loss(history: &History, call: &Call) -> bool {
+    reports_loss_of(history, call, |host| host != call.host)
 }
 
 fn forgotten_failures(history: &History) -> Vec<Violation> {
@@ -166,7 +167,7 @@ fn forgotten_failures(history: &History) -> Vec<Violation> {
             (Some(&mut (write, Some(failure))), true) => {
                 violations.push(Violation::new("a failed write-back was forgotten", [write, failure, call]));
             }
-            (Some((_, None)), false) if reports_only_others_loss(history, call) => {}
+            (Some((_, None)), false) if may_report_others_loss(history, call) => {}
             (Some((_, failure)), false) if syncs => *failure = Some(call),
             (_, true) if syncs => _ = debts.remove(&handle),
             (_, true) => _ = debts.insert(handle, (call, None)),
@@ -330,6 +331,19 @@ mod tests {
         sketch.through(file, Request::Sync { data_only: false }, EIO);
         sketch.through(file, Request::Close, Reply::Done);
         assert!(verdict(&sketch).is_empty());
+    }
+
+    #[test]
+    fn a_host_that_was_hit_may_hear_once_of_anothers_loss_but_must_then_have_lost_nothing() {
+        let mut sketch = Sketch::default();
+        let [file, other] = [0, 1].map(|host| sketch.open(host, "file"));
+        let own = sketch.through(file, write(0, 8, 1), Reply::Done).clone();
+        sketch.through(other, write(8, 8, 2), Reply::Done);
+        (0..2).for_each(|host| sketch.hit(host));
+        sketch.through(file, Request::Sync { data_only: false }, EIO);
+        assert!(sketch.history().may_be_lost(&own));
+        sketch.through(file, Request::Close, Reply::Done);
+        assert!(verdict(&sketch).is_empty() && !sketch.history().may_be_lost(&own));
     }
 
     #[test]
