@@ -153,7 +153,9 @@ fn was_struck(history: &History, call: &Call) -> bool {
 /// Such an error is reported once, and says nothing about the descriptor's own writes. If a later sync or close
 /// succeeds, they count as durable, so the workload's check finds it if they were lost after all.
 fn may_report_others_loss(history: &History, call: &Call) -> bool {
-    reports_loss_of(history, call, |host| host != call.host)
+    // A mount that replaces a killed one knows nothing of its writes, and hears of them as any other host does.
+    let is_new_mount = history.timeline.hits_during(call.host, 0, history.opened(call)).any(|hit| hit.killed);
+    reports_loss_of(history, call, |host| host != call.host || is_new_mount)
 }
 
 fn forgotten_failures(history: &History) -> Vec<Violation> {
@@ -344,6 +346,22 @@ mod tests {
         assert!(sketch.history().may_be_lost(&own));
         sketch.through(file, Request::Close, Reply::Done);
         assert!(verdict(&sketch).is_empty() && !sketch.history().may_be_lost(&own));
+    }
+
+    #[test]
+    fn close_need_not_repeat_the_loss_of_a_mount_that_was_killed_before_the_open() {
+        let mut sketch = Sketch::default();
+        let old = sketch.open(0, "file");
+        sketch.through(old, write(0, 8, 1), Reply::Done);
+        sketch.hit(0);
+        let new = sketch.open(0, "file");
+        sketch.through(new, write(8, 8, 2), Reply::Done);
+        sketch.through(new, Request::Sync { data_only: false }, EIO);
+        sketch.through(new, Request::Close, Reply::Done);
+        let mut history = sketch.history();
+        assert_eq!(forgotten_failures(&history).len(), 1);
+        history.timeline.hits[0].killed = true;
+        assert!(forgotten_failures(&history).is_empty());
     }
 
     #[test]
