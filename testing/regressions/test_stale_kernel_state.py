@@ -29,6 +29,7 @@ from harness import (
     write_file,
 )
 
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
 
 
@@ -567,3 +568,26 @@ def test_one_sendfile_gives_one_version_of_a_chunk(lab):
     found += receiver.recv(MIB - 1, socket.MSG_WAITALL)
     assert sending.result() == MIB
     expect(found == b"a" * MIB, f"one sendfile gives {summary(found)}")
+
+
+@pytest.mark.parametrize("call", ["unlink", "rename"])
+def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(lab, call):
+    lab.up(mounts=3)
+    (directory := lab.path(0, "directory")).mkdir()
+    lab.path(0, "links").mkdir()
+    write_file(directory / "file", b"data")
+    write_file(directory / "other", b"")
+    here, there = (os.open(lab.path(host, "directory/file"), os.O_RDONLY) for host in (0, 1))
+    # The removal waits for the third host's lease on the directory, which meta withholds just after a change.
+    time.sleep(2.5)
+    lab.path(2, "directory").stat()
+    lab.do("pause", "mount-2")
+    arguments = [directory / "other"] * (call == "rename") + [directory / "file"]
+    removal = in_thread(getattr(os, call), *arguments).settle()
+    checked(libc.linkat(there, b"", there, bytes(lab.path(1, "links/second")), AT_EMPTY_PATH))
+    assert not removal.has_ended()
+    lab.do("resume", "mount-2")
+    removal.result()
+    status = (ctypes.c_uint32 * 64)()
+    checked(libc.statx(here, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, status))
+    expect(status[4] == 1, f"the file has one name, and the kernel counts {status[4]}")

@@ -79,8 +79,14 @@ impl Tree {
         }
     }
 
-    fn check_replaceable(&self, (inode, kind): (InodeId, Kind), as_directory: bool) -> Result<(), Error> {
+    fn check_replaceable(
+        &self,
+        by: &Requester,
+        (inode, kind): (InodeId, Kind),
+        as_directory: bool,
+    ) -> Result<(), Error> {
         match (kind == Kind::Directory, as_directory) {
+            (false, false) if by.expects_last_link && self.record(inode)?.links > 1 => Err(Error::Stale),
             (true, false) => Err(Error::IsDirectory),
             (false, true) => Err(Error::NotDirectory),
             (true, true) if self.listed_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
@@ -298,7 +304,7 @@ impl Volume {
     ) -> Attempt {
         let victim = self.movable((parent, name))?.ok_or(Error::NotFound)?;
         self.tree.check_may_take(by, by.approved[0], parent, victim.0, false)?;
-        self.tree.check_replaceable(victim, directory)?;
+        self.tree.check_replaceable(by, victim, directory)?;
         if self.leases.holders_of(victim.0, Right::Names).next().is_some() {
             self.recall_ahead(client, parent, victim.0);
         }
@@ -358,7 +364,7 @@ impl Volume {
         }
         match (how, other) {
             (RenameMode::Replace, Some(other)) => {
-                self.tree.check_replaceable(other, moved.1 == Kind::Directory)?
+                self.tree.check_replaceable(by, other, moved.1 == Kind::Directory)?
             }
             (_, None) if to.1.len() > from.1.len() => self.check_may_add_records()?,
             _ => {}

@@ -8,8 +8,11 @@
 //! The kernel holds the lock of a name's directory from that lookup until the request is answered. So a watch that
 //! began during an earlier request has seen the lookups of this one. It may have seen those of other callers too, and
 //! counts only if all of them had the same result.
+//!
+//! The kernel also subtracts one from the link count that its lookup found, and refuses to link a descriptor once that
+//! is zero. So the call is likewise repeated if an open file that had one name has got another meanwhile.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use catena_client::{Attributes, Ownership, Requester};
 use parking_lot::Mutex;
@@ -24,7 +27,11 @@ use crate::adapter::ToErrno;
 const MAX_WATCHES: usize = 4096;
 
 /// The names that are being watched, each with what the kernel's lookups of it have found.
-pub struct Approvals(Mutex<HashMap<Dentry, LookupHistory>>);
+pub struct Approvals {
+    watches: Mutex<HashMap<Dentry, LookupHistory>>,
+    /// The names whose latest lookup found an open file with one link.
+    last_links: Mutex<HashSet<Dentry>>,
+}
 
 /// What the lookups of a watched name have returned since the watch began.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,16 +45,32 @@ impl Approvals {
     /// Continues with the watches of a planned handover. Their records are removed, as the next lookup outdates them.
     pub fn restore(records: &Records) -> anyhow::Result<Self> {
         let watches = records.inherit(WATCH).map(|found| found.map(|(watch, _)| watch));
-        Ok(Self(Mutex::new(watches.collect::<anyhow::Result<_>>()?)))
+        Ok(Self {
+            watches: Mutex::new(watches.collect::<anyhow::Result<_>>()?),
+            last_links: Mutex::default(),
+        })
     }
 
     pub fn hand_over(&self, records: &Records) -> anyhow::Result<Vec<Saved>> {
-        self.0.lock().iter().map(|watch| records.add(WATCH, &watch)).collect()
+        self.watches.lock().iter().map(|watch| records.add(WATCH, &watch)).collect()
+    }
+
+    /// Call before any lookup is answered.
+    pub fn note_links(&self, dentry: &Dentry, is_last_link_of_open_file: bool) {
+        let mut last_links = self.last_links.lock();
+        if !is_last_link_of_open_file {
+            last_links.remove(dentry);
+            return;
+        }
+        if last_links.len() >= MAX_WATCHES {
+            last_links.clear();
+        }
+        last_links.insert(dentry.clone());
     }
 
     /// Call before any lookup is answered, even with an error.
     pub fn note_lookup(&self, dentry: &Dentry, found: Option<&Attributes>) {
-        let mut watches = self.0.lock();
+        let mut watches = self.watches.lock();
         let Some(watch) = watches.get_mut(dentry) else { return };
         let seen = found.map_or(
             LookupHistory::AbsentOrVaried,
@@ -70,13 +93,17 @@ impl Approvals {
         change: impl FnOnce(Requester) -> catena_client::Result<()>,
     ) -> Result<()> {
         let mut requester = Requester::user(uid);
+        // The kernel repeats a call only once.
+        let is_first_try = |dentry: &&&Dentry| !self.watches.lock().contains_key(dentry);
+        requester.expects_last_link =
+            dentries.last().filter(is_first_try).is_some_and(|dentry| self.last_links.lock().remove(dentry));
         for (approved, dentry) in requester.approved.iter_mut().zip(dentries) {
-            if let Some(LookupHistory::Always(ownership)) = self.0.lock().remove(dentry) {
+            if let Some(LookupHistory::Always(ownership)) = self.watches.lock().remove(dentry) {
                 *approved = Some(ownership);
             }
         }
         match change(requester) {
-            Err(error) if error.blames_requester() => {
+            Err(error) if error.blames_requester() || error.errno() == libc::ESTALE => {
                 self.watch(dentries);
                 Err(Errno::STALE)
             }
@@ -85,7 +112,7 @@ impl Approvals {
     }
 
     fn watch(&self, dentries: &[&Dentry]) {
-        let mut watches = self.0.lock();
+        let mut watches = self.watches.lock();
         if watches.len() >= MAX_WATCHES {
             watches.clear();
         }

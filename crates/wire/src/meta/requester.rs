@@ -21,6 +21,9 @@ pub struct Requester {
     /// For the old name and the new one: the inode's ownership when the host's kernel, which knows the user's groups
     /// and capabilities, allowed the call. Meta does not check an inode that still matches.
     pub approved: [Option<Ownership>; 2],
+    /// The host's kernel takes the name that goes for its file's last. If the file has another, the call gives `Stale`.
+    #[serde(default)]
+    pub expects_last_link: bool,
 }
 
 /// All that the checks on a rename or a removal read from an inode.
@@ -48,6 +51,7 @@ impl Requester {
             has_cap_fowner: uid == 0,
             has_cap_dac_override: uid == 0,
             approved: [None; 2],
+            expects_last_link: false,
         }
     }
 
