@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use super::Violation;
 use super::crashes::{Crashes, persists};
-use crate::history::{Access, Call, Flush, History, Mapped, Reply, Request, Timeline};
+use crate::history::{Access, Call, Flush, History, Mapped, Reply, Request, Time, Timeline};
 use crate::workloads::snapshots;
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
@@ -29,7 +29,7 @@ fn is_excused(history: &History, call: &Call) -> bool {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
         Reply::Failed(errno) => {
             errno == libc::EIO
-                && (reports_dropped_writes(history, call) || reports_loss_of(history, call, |_| true))
+                && (reports_dropped_writes(history, call) || reports_loss_of(history, call, |_, _| true))
         }
         Reply::ShortWrite(_) => was_hit(),
         _ => true,
@@ -64,7 +64,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 ///
 /// Another host's call needs more: a write that is not durable when it returns, and for a descriptor that was opened to
 /// append, one that was not made through such a descriptor.
-fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> bool) -> bool {
+fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
         |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
@@ -103,7 +103,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16) -> boo
         };
         let deadline =
             |sync: &Call| if sync.handle == call.handle { call.start } else { history.opened(call) };
-        is_meant(host)
+        is_meant(host, from)
             && from <= call.end
             && own().any(is_unsynced)
             && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < deadline(sync))
@@ -154,8 +154,9 @@ fn was_struck(history: &History, call: &Call) -> bool {
 /// succeeds, they count as durable, so the workload's check finds it if they were lost after all.
 fn may_report_others_loss(history: &History, call: &Call) -> bool {
     // A mount that replaces a killed one knows nothing of its writes, and hears of them as any other host does.
-    let is_new_mount = history.timeline.hits_during(call.host, 0, history.opened(call)).any(|hit| hit.killed);
-    reports_loss_of(history, call, |host| host != call.host || is_new_mount)
+    let kills = history.timeline.hits_during(call.host, 0, history.opened(call)).filter(|hit| hit.killed);
+    let killed_at = kills.map(|hit| hit.from).max();
+    reports_loss_of(history, call, |host, lost_at| host != call.host || Some(lost_at) <= killed_at)
 }
 
 fn forgotten_failures(history: &History) -> Vec<Violation> {
@@ -362,6 +363,20 @@ mod tests {
         assert_eq!(forgotten_failures(&history).len(), 1);
         history.timeline.hits[0].killed = true;
         assert!(forgotten_failures(&history).is_empty());
+    }
+
+    #[test]
+    fn a_mount_that_replaced_a_killed_one_must_repeat_its_own_loss() {
+        let mut sketch = Sketch::default();
+        sketch.hit(0);
+        let file = sketch.open(0, "file");
+        sketch.through(file, write(0, 8, 1), Reply::Done);
+        sketch.hit(0);
+        sketch.through(file, Request::Sync { data_only: false }, EIO);
+        sketch.through(file, Request::Close, Reply::Done);
+        let mut history = sketch.history();
+        history.timeline.hits[0].killed = true;
+        assert_eq!(forgotten_failures(&history).len(), 1);
     }
 
     #[test]
