@@ -10,8 +10,10 @@ usually fetches the attributes again first, but ignores the answer if they are d
 reproduced.
 
 **Fix.** If the kernel takes the name of an open file for its last, the mount says so in the removal or the rename. Meta refuses if the file has
-another name by then, and the kernel repeats the call with a new lookup. The repeated call is not checked again.
+another name by then, and the kernel repeats the call with a new lookup. The repeated call is not checked again, since the
+application would then get `ESTALE`. It is known by its thread, or by either of its names.
 
 **Cost.** A new field in protocol 8, and one more round trip when the race happens.
 
-**Test.** `test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name` in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name` and
+`test_renames_over_a_file_that_another_host_is_linking_succeed` in `testing/regressions/test_stale_kernel_state.py`.

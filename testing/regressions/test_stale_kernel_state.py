@@ -591,3 +591,29 @@ def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(l
     status = (ctypes.c_uint32 * 64)()
     checked(libc.statx(here, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, status))
     expect(status[4] == 1, f"the file has one name, and the kernel counts {status[4]}")
+
+
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
+def test_renames_over_a_file_that_another_host_is_linking_succeed(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
+    lab.path(0, "directory").mkdir()
+    here, there = lab.paths("directory/latest")
+    outcomes = []
+
+    def publish(path):
+        descriptors = []
+        while len(outcomes) < 1500:
+            descriptors.append(os.open(path, os.O_CREAT | os.O_RDWR))
+            outcomes.append(attempt(os.rename, path, here))
+            if len(descriptors) > 8:
+                os.close(descriptors.pop(0))
+
+    def link():
+        while len(outcomes) < 1500:
+            attempt(os.link, there, lab.path(1, os.urandom(8).hex()))
+
+    calls = [in_thread(publish, here.with_name(name)) for name in "abc"] + [in_thread(link) for _ in range(3)]
+    for call in calls:
+        call.result(200)
+    errors = [outcome for outcome in outcomes if outcome is not None]
+    expect(not errors, f"{len(errors)} renames fail: {errors[:1]}")

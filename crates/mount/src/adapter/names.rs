@@ -193,9 +193,8 @@ impl Adapter {
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {
         let dentry = self.nodes.dentry(parent, name);
         let removed = self.client.last_found(dentry.parent, name);
-        self.approvals.request(header.uid, &[&dentry], |by| {
-            self.client.remove_as(by, dentry.parent, name, directory)
-        })?;
+        self.approvals
+            .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory))?;
         removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &dentry));
         Ok(())
     }
@@ -226,7 +225,7 @@ impl Adapter {
         let published = [moved, other.filter(|_| mode == RenameMode::Exchange)];
         published.into_iter().flatten().for_each(|inode| self.write_back_stores(inode));
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
-        self.approvals.request(header.uid, &[&from, &to], rename)?;
+        self.approvals.request(header, &[&from, &to], rename)?;
         match other {
             Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
             Some(other) => self.nodes.note_removal(other, &to),

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::nodes::Dentry;
 use super::records::{Records, Saved, WATCH};
 use crate::adapter::ToErrno;
+use crate::fuse::abi::InHeader;
 
 /// A watch stays if the kernel itself refuses the repeated call. Dropping one can only cause a refusal.
 const MAX_WATCHES: usize = 4096;
@@ -31,6 +32,8 @@ pub struct Approvals {
     watches: Mutex<HashMap<Dentry, LookupHistory>>,
     /// The names whose latest lookup found an open file with one link.
     last_links: Mutex<HashSet<Dentry>>,
+    /// The threads whose call the kernel is about to repeat.
+    refused_threads: Mutex<HashSet<u32>>,
 }
 
 /// What the lookups of a watched name have returned since the watch began.
@@ -48,6 +51,7 @@ impl Approvals {
         Ok(Self {
             watches: Mutex::new(watches.collect::<anyhow::Result<_>>()?),
             last_links: Mutex::default(),
+            refused_threads: Mutex::default(),
         })
     }
 
@@ -85,18 +89,19 @@ impl Approvals {
         };
     }
 
-    /// Makes a `change` for the user `uid`. The `dentries` are the old name and, for a rename, the new one.
+    /// Makes a `change` for a request's caller. The `dentries` are the old name and, for a rename, the new one.
     pub fn request(
         &self,
-        uid: u32,
+        InHeader { uid, pid: thread, .. }: InHeader,
         dentries: &[&Dentry],
         change: impl FnOnce(Requester) -> catena_client::Result<()>,
     ) -> Result<()> {
         let mut requester = Requester::user(uid);
-        // The kernel repeats a call only once.
-        let is_first_try = |dentry: &&&Dentry| !self.watches.lock().contains_key(dentry);
+        // The kernel repeats a call only once. Another call can end a watch, and hidden callers all have one thread ID.
+        let may_be_repeated = self.refused_threads.lock().remove(&thread)
+            || dentries.iter().any(|dentry| self.watches.lock().contains_key(dentry));
         requester.expects_last_link =
-            dentries.last().filter(is_first_try).is_some_and(|dentry| self.last_links.lock().remove(dentry));
+            !may_be_repeated && dentries.last().is_some_and(|dentry| self.last_links.lock().remove(dentry));
         for (approved, dentry) in requester.approved.iter_mut().zip(dentries) {
             if let Some(LookupHistory::Always(ownership)) = self.watches.lock().remove(dentry) {
                 *approved = Some(ownership);
@@ -104,18 +109,20 @@ impl Approvals {
         }
         match change(requester) {
             Err(error) if error.blames_requester() || error.errno() == libc::ESTALE => {
-                self.watch(dentries);
+                self.watch(thread, dentries);
                 Err(Errno::STALE)
             }
             outcome => outcome.errno(),
         }
     }
 
-    fn watch(&self, dentries: &[&Dentry]) {
-        let mut watches = self.watches.lock();
-        if watches.len() >= MAX_WATCHES {
+    fn watch(&self, thread: u32, dentries: &[&Dentry]) {
+        let (mut watches, mut threads) = (self.watches.lock(), self.refused_threads.lock());
+        if watches.len().max(threads.len()) >= MAX_WATCHES {
             watches.clear();
+            threads.clear();
         }
+        threads.insert(thread);
         watches.extend(dentries.iter().map(|&dentry| (dentry.clone(), LookupHistory::NoLookupYet)));
     }
 }
