@@ -302,7 +302,9 @@ impl<'a> Injector<'a> {
 
     fn begin_replacements(&mut self, fault: &Fault) -> Result<()> {
         self.kill_together(&fault.roommates)?;
-        let (mut series, fault) = (Series::new(self.lab.clone(), self.binary.into(), fault), fault.clone());
+        let is_alone = self.timeline.episodes.last().is_none_or(|episode| episode.faults == 1);
+        let mut series = Series::new(self.lab.clone(), self.binary.into(), fault, is_alone);
+        let fault = fault.clone();
         self.replacing.push(std::thread::spawn(move || {
             let outcome = series.play(&fault).with_context(|| format!("in the fault '{}'", fault.kind()));
             (series, outcome)

@@ -28,16 +28,28 @@ pub struct Series {
     mount: Node,
     random: Random,
     signal: Signal,
+    /// No other fault overlaps with this one.
+    is_alone: bool,
     pub crashes: Vec<ProcessCrash>,
     pub upgrades: usize,
     pub notes: Vec<(Time, String)>,
 }
 
 impl Series {
-    pub fn new(lab: Arc<Lab>, binary: PathBuf, fault: &Fault) -> Self {
+    pub fn new(lab: Arc<Lab>, binary: PathBuf, fault: &Fault, is_alone: bool) -> Self {
         let (mount, random) = (fault.node, Random::seed_from_u64(fault.seed));
         let signal = if fault.action == Action::Abort { Signal::ABORT } else { Signal::KILL };
-        Self { lab, binary, mount, random, signal, crashes: Vec::new(), upgrades: 0, notes: Vec::new() }
+        Self {
+            lab,
+            binary,
+            mount,
+            random,
+            signal,
+            is_alone,
+            crashes: Vec::new(),
+            upgrades: 0,
+            notes: Vec::new(),
+        }
     }
 
     pub fn play(&mut self, fault: &Fault) -> Result<()> {
@@ -65,7 +77,15 @@ impl Series {
 
     fn upgrade(&mut self) -> Result<()> {
         self.note("upgrade");
-        self.lab.upgrade_mount(self.mount, &self.binary)?;
+        let began = Instant::now();
+        while let Err(error) = self.lab.upgrade_mount(self.mount, &self.binary) {
+            // Another fault can hold a call up for longer than `catena remount` waits. It then changes nothing.
+            let is_held_up = !self.is_alone && error.to_string().contains("calls in flight did not finish");
+            if !is_held_up || began.elapsed() > TIMEOUT {
+                return Err(error);
+            }
+            self.note("repeated upgrade");
+        }
         self.upgrades += 1;
         Ok(())
     }
