@@ -14,4 +14,4 @@ identical to that of an `O_APPEND` write, so the only way to catch it is to refu
 common.
 
 **Test.** `an_asynchronous_call_that_asks_not_to_append_is_not_appended` in `crates/catena/tests/mount/stale_size.rs`, and for what remains
-`test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` in `testing/regressions/test_inspected_callers.py`.
+`test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` and the test after it, for `io_submit`, in `testing/regressions/test_inspected_callers.py`.

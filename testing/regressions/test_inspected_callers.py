@@ -87,3 +87,15 @@ def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
     outcome = attempt(os.pwritev, appender, [b"X"], 4, RWF_NOAPPEND)
     found = read_file(there)
     expect(found == (b"headXheirs" if outcome == 1 else b"headtheirs"), f"{outcome!r} left {found}")
+
+
+@known_issue("noappend-write-is-appended", sometimes=True)  # Before Linux 6.9 the kernel refuses the flag.
+def test_an_asynchronous_noappend_write_at_an_old_end_goes_there_or_fails(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    appender = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    write_file(there, b"theirs", 0)
+    os.fstat(appender)
+    outcome = attempt(lambda: AsyncIo.write(appender, b"X", 0, RWF_NOAPPEND).wait())
+    found = read_file(there)
+    expect(found == (b"Xheirs" if outcome == 1 else b"theirs"), f"{outcome!r} left {found}")
