@@ -18,4 +18,7 @@ A healthy host still gets the error with nothing lost where meta cannot tell:
 
 An appender is also told of appends that an owner took for ordinary writes: those through `RWF_APPEND` or `F_SETFL`, on a descriptor that has not appended while the file was shared.
 
+**Unexplained.** In one chaos run, a host that used `RWF_APPEND` on a shared log was silent for 16 s. Every host's `fsync` then gave `EIO` once, also through `O_APPEND`, although no record was missing.
+The silent host's `close` succeeded, so chaos failed with "a failed write-back was forgotten". Perhaps that host's append held a range lease, which `unsynced_of` takes for ordinary writes.
+
 **Test.** `test_only_the_host_that_failed_sees_an_error` in `testing/regressions/test_write_guarantees.py` is expected to fail.

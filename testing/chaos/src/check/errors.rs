@@ -5,8 +5,7 @@ use std::collections::HashMap;
 
 use super::Violation;
 use super::crashes::{Crashes, persists};
-use crate::faults::CLIENT_LEASE;
-use crate::history::{Access, Call, Flush, History, Hit, Mapped, Reply, Request, Time, Timeline};
+use crate::history::{Access, Call, Flush, History, Mapped, Reply, Request, Time, Timeline};
 use crate::workloads::snapshots;
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
@@ -160,17 +159,6 @@ fn may_report_others_loss(history: &History, call: &Call) -> bool {
     reports_loss_of(history, call, |host, lost_at| host != call.host || Some(lost_at) <= killed_at)
 }
 
-/// Meta may assume that a silent host lost writes, and then tells that host's descriptors once too. A descriptor that
-/// really lost a write takes no more, so one that took a `write` after its lease had ended has nothing to repeat.
-fn may_report_assumed_loss(history: &History, write: &Call, call: &Call) -> bool {
-    let (timeline, opened) = (&history.timeline, history.opened(call));
-    let is_earlier_silence =
-        |hit: &Hit| hit.is_silence && opened < hit.from && hit.from + CLIENT_LEASE < write.start;
-    timeline.hits_during(call.host, opened, call.end).all(is_earlier_silence)
-        && !timeline.crashes_of(call.host).any(|crash| crash.from <= call.end && opened <= crash.until)
-        && reports_loss_of(history, call, |host, lost_at| host == call.host && opened < lost_at)
-}
-
 fn forgotten_failures(history: &History) -> Vec<Violation> {
     let mut violations = Vec::new();
     // For each descriptor, its last unsynced write, and the sync that then failed.
@@ -183,7 +171,6 @@ fn forgotten_failures(history: &History) -> Vec<Violation> {
                 violations.push(Violation::new("a failed write-back was forgotten", [write, failure, call]));
             }
             (Some((_, None)), false) if may_report_others_loss(history, call) => {}
-            (Some(&mut (write, None)), false) if may_report_assumed_loss(history, write, call) => {}
             (Some((_, failure)), false) if syncs => *failure = Some(call),
             (_, true) if syncs => _ = debts.remove(&handle),
             (_, true) => _ = debts.insert(handle, (call, None)),
@@ -390,28 +377,6 @@ mod tests {
         let mut history = sketch.history();
         history.timeline.hits[0].killed = true;
         assert_eq!(forgotten_failures(&history).len(), 1);
-    }
-
-    #[test]
-    fn a_descriptor_that_took_a_write_after_its_hosts_silence_need_not_repeat_an_assumed_loss() {
-        for (writes_afterwards, violations) in [(true, 0), (false, 1)] {
-            let mut sketch = Sketch::default();
-            let file = sketch.open(0, "file");
-            sketch.through(file, write(0, 8, 1), Reply::Done);
-            sketch.hit(0);
-            if writes_afterwards {
-                sketch.through(file, write(8, 8, 2), Reply::Done);
-            }
-            sketch.through(file, Request::Sync { data_only: false }, EIO);
-            sketch.through(file, Request::Close, Reply::Done);
-            let mut history = sketch.history();
-            let hit = &mut history.timeline.hits[0];
-            (hit.is_silence, hit.killed, hit.until) = (true, false, hit.until + CLIENT_LEASE);
-            for call in history.calls.iter_mut().filter(|call| call.start > hit.from) {
-                (call.start, call.end) = (call.start + CLIENT_LEASE, call.end + CLIENT_LEASE);
-            }
-            assert_eq!(forgotten_failures(&history).len(), violations);
-        }
     }
 
     #[test]
