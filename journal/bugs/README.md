@@ -15,6 +15,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
