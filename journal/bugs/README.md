@@ -180,6 +180,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
+| [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |

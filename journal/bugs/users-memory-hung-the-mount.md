@@ -12,8 +12,8 @@ Reading `fdinfo`, as for `ftruncate`, can wait for a caller's page too.
 **Fix.** Whatever a caller can hold up is read on another thread, which is given up after a second. Those threads are counted for each user.
 A user with 512 unfinished or 8 overdue is treated as hidden.
 
-**Cost.** Each inspection of a write or an `ftruncate` starts one or two threads. Plain `O_APPEND` writes that extend the file start none. A
-caller that gets no processor for a second can be refused once.
+**Cost.** Each inspection of a write or an `ftruncate` starts one or two threads. Plain `O_APPEND` writes that extend the file start none.
+The second was at first [counted wrongly](busy-host-refused-valid-writes.md).
 
 **Test.** `test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered` in `testing/regressions/test_inspected_callers.py`, and
 the test in `crates/mount/src/fuse/inspections.rs`.

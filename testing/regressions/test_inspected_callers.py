@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import struct
+import threading
 from ctypes import c_long
 
 import pytest
@@ -49,6 +50,35 @@ def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab
         return checked(libc.syscall(AsyncIo.GET_EVENTS, context, c_long(1), c_long(1), event, None))
 
     expect(attempt(await_completion) is not HUNG, "the mount waits for the caller's page")
+
+
+@pytest.mark.parametrize("call", ["append", "ftruncate"])
+def test_a_caller_that_gets_no_core_for_seconds_is_not_refused(lab, call):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, bytes(100))
+    descriptor = os.open(here, os.O_RDWR)
+    os.ftruncate(descriptor, 4)
+    write_file(there, b"theirs", 4)
+    data, has_no_core = ctypes.create_string_buffer(b"ours"), threading.Event()
+    vector = (c_long * 2)(ctypes.addressof(data), 4)
+    # Python's own calls would hide an EINTR by trying again.
+    calls = {
+        "append": lambda: libc.pwritev2(descriptor, vector, 1, c_long(0), os.RWF_APPEND),
+        "ftruncate": lambda: libc.ftruncate(descriptor, c_long(4)),
+    }
+    caller = in_thread(lambda: has_no_core.wait() and checked(calls[call]()))
+
+    # This is how /proc shows a thread that has sent its request, and has had no core to go to sleep on.
+    shown, system_call = lab.scratch / "syscall", f"/proc/{caller.pid}/syscall"
+    shown.write_text("running\n")
+    lab.run("mount", "--bind", shown, system_call)
+    has_no_core.set()
+    if not caller.has_ended(seconds=5):
+        lab.run("umount", "--lazy", system_call)
+    outcome = caller.outcome()
+    expect(isinstance(outcome, int), f"the {call} gives {outcome!r}")
+    expect(read_file(there) == bytes(4) + (b"theirsours" if call == "append" else b""), "wrong contents")
 
 
 @pytest.mark.parametrize("shrinker", ["this host", "another host"])

@@ -106,7 +106,7 @@ impl Adapter {
         }
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
         let find = move || CallerMemory::new(thread).mapped_buffer(header.node, bytes);
-        let permit = buffers.admit(thread, arrived_at, || self.inspections.run(header.uid, find));
+        let permit = buffers.admit(thread, arrived_at, || self.inspections.run(header, find));
         Ok(Answer::Read { filled, _permit: permit.map_err(|BufferDropped| Errno::INTR)? })
     }
 

@@ -78,7 +78,8 @@ impl Adapter {
 
     /// Whether the caller's system call may follow a `..`. If an earlier call found the symbolic link, the kernel's
     /// second attempt works.
-    fn may_go_upwards(&self, InHeader { pid: thread, uid, .. }: InHeader) -> bool {
+    fn may_go_upwards(&self, header: InHeader) -> bool {
+        let thread = header.pid;
         let has_link = self.last_directories.led_upwards.lock().remove(&thread);
         let inspect = move || {
             let is_plain = |path| CallerMemory::new(thread).path(path).is_some_and(|it| !has_dot_dot(&it));
@@ -88,7 +89,7 @@ impl Adapter {
                 _ => true,
             })
         };
-        self.inspections.run(uid, inspect) != Some(false)
+        self.inspections.run(header, inspect) != Some(false)
     }
 
     /// Whether the directory `node` is now in another directory than `parent`. A removed directory is in none.
@@ -116,7 +117,7 @@ impl Adapter {
                     && !caller::is_io_uring_worker(header.pid),
             )
         };
-        let may_be_renaming = || self.inspections.run(header.uid, is_plain_call) != Some(true);
+        let may_be_renaming = || self.inspections.run(header, is_plain_call) != Some(true);
         self.nodes.follow_move(inode, dentry, header.pid, may_be_renaming);
     }
 }

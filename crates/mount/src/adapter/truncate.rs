@@ -24,7 +24,7 @@ impl Adapter {
         let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, size)) else {
             return Ok(changes);
         };
-        if self.inspections.run(header.uid, move || Some(is_in_ftruncate(header))) == Some(true) {
+        if self.inspections.run(header, move || Some(is_in_ftruncate(header))) == Some(true) {
             return Ok(changes);
         }
         let true_size = self.client.getattr(InodeId(header.node)).errno()?.size;

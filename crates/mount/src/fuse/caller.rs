@@ -6,7 +6,9 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::PathBuf;
 use std::sync::Once;
+use std::task::Poll;
 use std::time::Duration;
 
 use catena_client::Owners;
@@ -14,13 +16,16 @@ use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source};
+use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
 /// running thread's count can lag by a tick of 10 ms.
 const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
-const POLL_INTERVAL: Duration = Duration::from_micros(20);
-/// A second's worth at least.
-const MAX_POLLS: u32 = 50_000;
+/// The pause between two looks at a thread starts here, and grows by a quarter each time.
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// About 7 ms of pauses.
+const BRIEF_POLLS: usize = 20;
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
@@ -86,7 +91,7 @@ pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
     for _ in 0..2000 {
-        let is_runnable = read(thread, "status").is_ok_and(|status| status.contains("\nState:\tR"));
+        let is_runnable = ThreadState::of(&directory(thread)) == ThreadState::Runnable;
         if !is_runnable || run_time(thread).is_none_or(|time| time > first + AMPLE) {
             return;
         }
@@ -125,25 +130,44 @@ pub enum SystemCall {
 /// Returns `None` for a thread that this process may not inspect.
 ///
 /// A call can be seen only while its thread sleeps, and one that has just sent a request may still be on its
-/// way to sleep. If it goes on computing, it left the request to finish by itself. One that gets no processor in time
-/// is given up on.
+/// way to sleep. If it goes on computing, it left the request to finish by itself. One that gets no core is waited for,
+/// so call this only in an inspection.
 pub fn system_call(thread: u32) -> Option<SystemCall> {
-    let mut first_run_time = None;
-    for _ in 0..MAX_POLLS {
-        let line = read(thread, "syscall").inspect_err(|error| warn_if_hidden(thread, error)).ok()?;
-        if !line.starts_with("running") {
-            return parse_call(&line);
+    match poll_system_call(thread, usize::MAX) {
+        Poll::Ready(call) => call,
+        Poll::Pending => None,
+    }
+}
+
+/// As [`system_call`], but does not wait for a thread that gets no core.
+pub fn system_call_if_prompt(thread: u32) -> Poll<Option<SystemCall>> {
+    poll_system_call(thread, BRIEF_POLLS)
+}
+
+fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
+    let (mut first_run_time, mut pause) = (None, MIN_POLL_INTERVAL);
+    for _ in 0..polls {
+        match read(thread, "syscall").inspect_err(|error| warn_if_hidden(thread, error)) {
+            Ok(line) if line.starts_with("running") => {}
+            line => return Poll::Ready(line.ok().and_then(|line| parse_call(&line))),
         }
-        let run_time = run_time(thread)?;
+        let Some(run_time) = run_time(thread) else { return Poll::Ready(None) };
         match first_run_time {
             None => first_run_time = Some(run_time),
             Some(first) if run_time.saturating_sub(first) > MAX_RUN_TIME_BEFORE_SLEEP => {
-                return Some(SystemCall::Other);
+                return Poll::Ready(Some(SystemCall::Other));
             }
-            Some(_) => std::thread::sleep(POLL_INTERVAL),
+            Some(_) => std::thread::sleep(pause),
         }
+        pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }
-    None
+    Poll::Pending
+}
+
+/// Whether some thread of the same process has a core, or waits for one.
+pub fn has_runnable_sibling(thread: u32) -> bool {
+    let mut siblings = std::fs::read_dir(directory(thread).join("task")).into_iter().flatten().flatten();
+    siblings.any(|sibling| ThreadState::of(&sibling.path()) == ThreadState::Runnable)
 }
 
 fn warn_if_hidden(thread: u32, error: &io::Error) {
@@ -209,11 +233,12 @@ fn parse_call(line: &str) -> Option<SystemCall> {
     })
 }
 
-/// `None` also on a kernel that keeps no such count, and shows zeros.
 fn run_time(thread: u32) -> Option<Duration> {
-    let counts = read(thread, "schedstat").ok()?;
-    let nanoseconds = counts.split_whitespace().next()?.parse().ok()?;
-    (!counts.starts_with("0 0 0")).then_some(Duration::from_nanos(nanoseconds))
+    ProcessorUse::of(&directory(thread)).map(|used| used.run_time)
+}
+
+fn directory(thread: u32) -> PathBuf {
+    format!("/proc/{thread}").into()
 }
 
 /// The descriptor's position, if it is open on `inode`. Before Linux 5.14 the inode does not show, and any file passes.

@@ -1,40 +1,96 @@
 //! System calls that can block until the request that is being served has been answered.
+//!
+//! Time spent waiting for a core never counts towards a deadline, so a busy machine gets the same answers as an idle one.
 
-use std::path::Path;
-use std::sync::mpsc::{RecvTimeoutError, sync_channel};
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The second is counted in steps, so that a pause of this whole process uses up only one of them.
 const STEPS: u32 = 100;
 const STEP: Duration = Duration::from_millis(10);
-const MAX_RUN_TIME: Duration = Duration::from_secs(1);
+/// A caller can give the thread as much to read as it likes.
+const MAX_RUN_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_micros(100);
 
-/// Runs `work` on another thread, and gives up on it after a second, so that the request is answered in any case.
-/// That answer is what lets the other thread end.
+/// Runs `work` on another thread, and gives up on it once it has slept for a second, so that the request is answered in
+/// any case. That answer is what lets the other thread end.
 pub fn with_deadline<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    let (finish, outcome) = sync_channel(1);
-    std::thread::Builder::new().name("may-block".into()).spawn(move || drop(finish.send(work()))).ok()?;
-    let mut waits = (0..STEPS).map(|_| outcome.recv_timeout(STEP));
-    waits.find(|waited| !matches!(waited, Err(RecvTimeoutError::Timeout)))?.ok()
+    with_extensible_deadline(work, |_| false)
 }
 
-/// As [`with_deadline`], but also gives up as soon as the system call that `work` makes waits for a page.
+/// As [`with_deadline`], but waits another second whenever `extend` says so. Its argument says whether the thread was
+/// woken at all in the last second.
+pub(super) fn with_extensible_deadline<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+    mut extend: impl FnMut(bool) -> bool,
+) -> Option<T> {
+    let thread = WatchedThread::start(work)?;
+    let (mut steps, mut at_first_step) = (0, None);
+    loop {
+        match thread.outcome.recv_timeout(STEP) {
+            Err(RecvTimeoutError::Timeout) => {}
+            outcome => return outcome.ok(),
+        }
+        let (state, used) = thread.look()?;
+        if state == ThreadState::Runnable {
+            continue;
+        }
+        let first = *at_first_step.get_or_insert(used);
+        steps += 1;
+        if steps == STEPS {
+            extend(used != first).then_some(())?;
+            (steps, at_first_step) = (0, None);
+        }
+    }
+}
+
+/// As [`with_deadline`], but gives up as soon as the system call that `work` makes waits for a page.
 pub fn until_blocked(work: impl FnOnce() + Send + 'static) {
-    let ((start, started), began) = (sync_channel(1), Instant::now());
-    let run = move || {
-        let _ = start.send(std::fs::read_link("/proc/thread-self"));
-        work();
-    };
-    let Ok(thread) = std::thread::Builder::new().name("may-block".into()).spawn(run) else { return };
-    let status =
-        started.recv().ok().and_then(Result::ok).map(|it| Path::new("/proc").join(it).join("status"));
-    let is_blocked = |path| std::fs::read_to_string(path).is_ok_and(|status| status.contains("\nState:\tD"));
+    let Some(thread) = WatchedThread::start(work) else { return };
     // A page fault of the thread's own looks the same, but not for long.
-    let mut times_blocked = 0;
-    while !thread.is_finished() && times_blocked < 3 && began.elapsed() < MAX_RUN_TIME {
-        times_blocked = if status.as_ref().is_some_and(is_blocked) { times_blocked + 1 } else { 0 };
-        std::thread::sleep(POLL_INTERVAL);
+    let (mut times_blocked, mut slept) = (0, Duration::ZERO);
+    while times_blocked < 3
+        && slept < STEPS * STEP
+        && thread.outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
+    {
+        let Some((state, _)) = thread.look() else { return };
+        times_blocked = if state == ThreadState::Blocked { times_blocked + 1 } else { 0 };
+        if state != ThreadState::Runnable {
+            slept += POLL_INTERVAL;
+        }
+    }
+}
+
+struct WatchedThread<T> {
+    outcome: Receiver<T>,
+    /// Its directory in `/proc`, once it has had a core.
+    directory: Arc<OnceLock<PathBuf>>,
+}
+
+impl<T: Send + 'static> WatchedThread<T> {
+    fn start(work: impl FnOnce() -> T + Send + 'static) -> Option<Self> {
+        let ((finish, outcome), directory) = (sync_channel(1), Arc::new(OnceLock::new()));
+        let own_directory = directory.clone();
+        let run = move || {
+            let link = std::fs::read_link("/proc/thread-self").unwrap_or_default();
+            own_directory.get_or_init(|| Path::new("/proc").join(link));
+            drop(finish.send(work()));
+        };
+        std::thread::Builder::new().name("may-block".into()).spawn(run).ok()?;
+        Some(Self { outcome, directory })
+    }
+
+    /// `None` if the thread has computed for too long.
+    fn look(&self) -> Option<(ThreadState, ProcessorUse)> {
+        let Some(directory) = self.directory.get() else {
+            return Some((ThreadState::Runnable, ProcessorUse::default()));
+        };
+        let used = ProcessorUse::of(directory).unwrap_or_default();
+        (used.run_time < MAX_RUN_TIME).then(|| (ThreadState::of(directory), used))
     }
 }
 

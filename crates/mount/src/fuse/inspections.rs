@@ -1,22 +1,34 @@
 //! Keeps a caller from holding up the threads that answer requests.
 //!
 //! A caller decides how long it takes to read its memory, or to describe one of its descriptors: the page can be in a
-//! file system that never answers, or in this mount. So each *inspection* runs [on another thread](with_deadline), which
-//! may never end. Those threads are counted for each user, and a user who has too many is not inspected.
+//! file system that never answers, or in this mount. So each *inspection* runs [on another thread](super::with_deadline),
+//! which may never end. Those threads are counted for each user, and a user who has too many is not inspected.
+//!
+//! An inspection that is given up can fail a valid call, so one that is merely slow goes on: the caller must get a core
+//! before its system call can be seen. Only a limited number are prolonged like that, since a user can starve her own
+//! threads.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::deadline::with_deadline;
+use super::abi::InHeader;
+use super::caller;
+use super::deadline::with_extensible_deadline;
 
-const PER_USER: Limits = Limits { unfinished: 512, overdue: 8 };
-/// One person can have many user IDs. Half of the mount's threads stay free even then.
-const IN_ALL: Limits = Limits { unfinished: 2048, overdue: 256 };
+const PER_USER: Limits = Limits { unfinished: 512, prolonged: 256, overdue: 8 };
+/// One person can have many user IDs. Half of the mount's threads stay free even then, and no more than a third of the
+/// kernel's places for background requests are taken for over a second.
+const IN_ALL: Limits = Limits { unfinished: 2048, prolonged: 512, overdue: 256 };
+/// A thread that waits for a core can hold the lock on its process's memory. That looks like a page that never arrives,
+/// so an inspection may stay blocked for this long while such a thread exists.
+const MAX_SECONDS_BEHIND_SIBLINGS: u32 = 10;
 
 struct Limits {
     unfinished: usize,
+    /// Of the unfinished inspections, those that have been given more than a second.
+    prolonged: usize,
     /// Of the unfinished inspections, those that have been given up.
     overdue: usize,
 }
@@ -26,45 +38,92 @@ struct Limits {
 pub struct Inspections(Mutex<Vec<Weak<Inspection>>>);
 
 /// Counts until it is dropped.
+#[derive(Default)]
 struct Inspection {
     user: u32,
+    is_prolonged: AtomicBool,
     is_overdue: AtomicBool,
 }
 
 impl Inspections {
-    /// Returns `None` if `inspect` does, if it takes too long, or if it may not start.
+    /// Inspects the caller of a request. Returns `None` if `inspect` does, if it is given up, or if it may not start.
     pub fn run<T: Send + 'static>(
         &self,
-        user: u32,
+        request: InHeader,
         inspect: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let inspection = self.begin(user)?;
-        let unfinished = inspection.clone();
-        let outcome = with_deadline(move || (inspect(), drop(unfinished)).0);
-        inspection.is_overdue.store(outcome.is_none(), Ordering::Relaxed);
+        let inspection = self.begin(request.uid)?;
+        let (unfinished, mut seconds_blocked) = (inspection.clone(), 0);
+        let extend = |was_woken| {
+            seconds_blocked = if was_woken { 0 } else { seconds_blocked + 1 };
+            let may_end = was_woken
+                || (seconds_blocked < MAX_SECONDS_BEHIND_SIBLINGS
+                    && caller::has_runnable_sibling(request.pid));
+            may_end && self.prolong(&inspection)
+        };
+        let outcome = with_extensible_deadline(move || (inspect(), drop(unfinished)).0, extend);
+        inspection.is_overdue.store(outcome.is_none(), Relaxed);
         outcome.flatten()
     }
 
     fn begin(&self, user: u32) -> Option<Arc<Inspection>> {
         let mut all = self.0.lock();
         all.retain(|inspection| inspection.strong_count() > 0);
-        let has_room = |limits: Limits, only: Option<u32>| {
-            let counted =
-                all.iter().filter_map(Weak::upgrade).filter(|it| only.is_none_or(|only| it.user == only));
-            let overdue = counted.clone().filter(|it| it.is_overdue.load(Ordering::Relaxed));
-            counted.count() < limits.unfinished && overdue.count() < limits.overdue
-        };
-        (has_room(PER_USER, Some(user)) && (user == 0 || has_room(IN_ALL, None))).then(|| {
-            let inspection = Arc::new(Inspection { user, is_overdue: AtomicBool::new(false) });
+        let may_begin = has_room(&all, user, |limits| limits.unfinished, |_| true)
+            && has_room(&all, user, |limits| limits.overdue, |it| it.is_overdue.load(Relaxed));
+        may_begin.then(|| {
+            let inspection = Arc::new(Inspection { user, ..Inspection::default() });
             all.push(Arc::downgrade(&inspection));
             inspection
         })
     }
+
+    fn prolong(&self, inspection: &Inspection) -> bool {
+        let (all, is_prolonged) = (self.0.lock(), |it: &Inspection| it.is_prolonged.load(Relaxed));
+        let may_go_on = is_prolonged(inspection)
+            || has_room(&all, inspection.user, |limits| limits.prolonged, is_prolonged);
+        inspection.is_prolonged.store(may_go_on, Relaxed);
+        may_go_on
+    }
+}
+
+/// Whether `user` may have one more inspection of the kind that `counts`.
+fn has_room(
+    all: &[Weak<Inspection>],
+    user: u32,
+    limit: fn(Limits) -> usize,
+    counts: fn(&Inspection) -> bool,
+) -> bool {
+    let counted = all.iter().filter_map(Weak::upgrade).filter(|it| counts(it));
+    counted.clone().filter(|it| it.user == user).count() < limit(PER_USER)
+        && (user == 0 || counted.count() < limit(IN_ALL))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    fn request_of(uid: u32) -> InHeader {
+        InHeader { uid, ..InHeader::default() }
+    }
+
+    #[test]
+    fn an_inspection_that_keeps_looking_for_its_caller_is_not_given_up() {
+        let look = || (0..300).map(|_| std::thread::sleep(Duration::from_millis(10))).reduce(|(), ()| ());
+        assert_eq!(Inspections::default().run(request_of(1), look), Some(()));
+    }
+
+    #[test]
+    fn only_so_many_of_a_users_inspections_are_prolonged() {
+        let inspections = Inspections::default();
+        let begun = Vec::from_iter((0..=PER_USER.prolonged).map(|_| inspections.begin(1).unwrap()));
+        for _second in 0..2 {
+            assert_eq!(begun.iter().filter(|it| inspections.prolong(it)).count(), PER_USER.prolonged);
+        }
+        assert!(inspections.prolong(&inspections.begin(2).unwrap()));
+    }
 
     #[test]
     fn a_user_whose_inspections_hang_gets_no_more_until_they_end_and_others_are_unaffected() {
@@ -73,7 +132,7 @@ mod tests {
         std::thread::scope(|scope| {
             for _ in 0..PER_USER.overdue {
                 let page = page.clone();
-                scope.spawn(|| inspections.run(1, move || Some(*page.lock())));
+                scope.spawn(|| inspections.run(request_of(1), move || Some(*page.lock())));
             }
         });
         assert_eq!([1, 2].map(|user| inspections.begin(user).is_some()), [false, true]);

@@ -13,6 +13,7 @@ mod read_ahead;
 pub mod reply_memory;
 mod request;
 pub mod slots;
+mod thread_state;
 
 pub use block_mount::prepare_for_syncfs;
 pub use deadline::{until_blocked, with_deadline};

@@ -4,6 +4,8 @@
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if the file has another size, unless the caller's own
 //! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 
+use std::task::Poll;
+
 use catena_client::WriteKind;
 
 use crate::fuse::Inspections;
@@ -27,10 +29,10 @@ impl Received<'_> {
     /// needs. So the thread that must answer the write does not even ask for such a caller's system call itself.
     pub fn write_kind(self, inspections: &Inspections, caller_waits: bool) -> Option<WriteKind> {
         let Self { header, request, .. } = self;
-        let call = if caller_waits || caller::is_in_other_namespace(header.pid) {
-            caller::system_call(header.pid)?
-        } else {
-            inspections.run(header.uid, move || caller::system_call(header.pid))?
+        let may_look = caller_waits || caller::is_in_other_namespace(header.pid);
+        let call = match may_look.then(|| caller::system_call_if_prompt(header.pid)) {
+            Some(Poll::Ready(call)) => call?,
+            _ => inspections.run(header, move || caller::system_call(header.pid))?,
         };
         if let SystemCall::Write(write) = call {
             if self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0 {
@@ -44,19 +46,19 @@ impl Received<'_> {
                 )
             };
             if !self.is_append(&write)
-                && let found @ Some(_) = inspections.run(header.uid, plain)?
+                && let found @ Some(_) = inspections.run(header, plain)?
             {
                 return found;
             }
         }
         let bytes = self.bytes.to_vec();
-        inspections.run(header.uid, move || Received { header, request, bytes: &bytes }.find_in_memory(call))
+        inspections.run(header, move || Received { header, request, bytes: &bytes }.find_in_memory(call))
     }
 
     /// The length of the caller's synchronous append, if that is more than this request holds.
     pub fn longer_append(self, inspections: &Inspections) -> Option<u64> {
         let Self { header, request, .. } = self;
-        let length = inspections.run(header.uid, move || {
+        let length = inspections.run(header, move || {
             let SystemCall::Write(write) = caller::system_call(header.pid)? else { return Some(0) };
             let is_this_append = Received { header, request, bytes: &[] }.is_append(&write)
                 && caller::position_in(header.pid, write.descriptor?, header.node).is_some();

@@ -1,0 +1,44 @@
+//! What the scheduler says of a thread, given its directory in `/proc`. No thread can make these files wait.
+
+use std::path::Path;
+use std::time::Duration;
+
+/// What a thread is doing at this moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ThreadState {
+    /// It has a core, or waits for one.
+    Runnable,
+    /// An ordinary signal would not wake it, as when it waits for a page or for a lock in the kernel.
+    Blocked,
+    /// Also for a thread that is stopped or gone, or that cannot be seen.
+    Asleep,
+}
+
+impl ThreadState {
+    pub fn of(directory: &Path) -> Self {
+        let status = std::fs::read(directory.join("status")).unwrap_or_default();
+        match status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t")?.first()) {
+            Some(b'R') => Self::Runnable,
+            Some(b'D') => Self::Blocked,
+            _ => Self::Asleep,
+        }
+    }
+}
+
+/// How much a thread has run since it started.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct ProcessorUse {
+    pub run_time: Duration,
+    /// How many times it has been given a core.
+    turns: u64,
+}
+
+impl ProcessorUse {
+    /// `None` also on a kernel that keeps no such count, and shows zeros.
+    pub fn of(directory: &Path) -> Option<Self> {
+        let counts = std::fs::read_to_string(directory.join("schedstat")).ok()?;
+        let mut counts = counts.split_whitespace().filter_map(|count| count.parse().ok());
+        let (run_time, turns) = (Duration::from_nanos(counts.next()?), counts.nth(1)?);
+        (turns > 0).then_some(Self { run_time, turns })
+    }
+}
