@@ -2,21 +2,44 @@
 
 use catena_sim::exhaustive::{QUICK_SCENES, explore};
 use catena_sim::seeded::{
-    FIRST_AFTERMATH_SEED, FIRST_CORRUPTION_SEED, FIRST_OUTAGE_SEED, Path, campaign, run,
+    Coverage, FIRST_AFTERMATH_SEED, FIRST_CORRUPTION_SEED, FIRST_OUTAGE_SEED, Path, campaign, run,
 };
+
+/// The paths that need a fault which the seeds below `FIRST_OUTAGE_SEED` do not have.
+const OUTAGE_PATHS: [Path; 11] = [
+    Path::SeveralRolledBack,
+    Path::LostEverywhere,
+    Path::LastMemberDestroyed,
+    Path::UncomparedTookOver,
+    Path::FormerHolderTrusted,
+    Path::ServerForgotten,
+    Path::Trusted,
+    Path::ServedBesideFull,
+    Path::ServedBesideHung,
+    Path::Abandoned,
+    Path::RepairedFromFormerMember,
+];
 
 #[test]
 fn some_hundreds_of_seeds_pass_and_take_every_path() {
-    let mut sum = campaign(0..600, 2);
+    let sum = campaign(0..600, 2);
     assert_eq!(sum.failures, []);
+    let paths = Path::ALL.iter().filter(|path| !OUTAGE_PATHS.contains(path));
+    let untaken: Vec<_> = paths.filter(|&&path| sum.coverage.count(path) == 0).collect();
+    assert!(untaken.is_empty(), "never reached: {untaken:?}");
+}
+
+#[test]
+fn some_hundreds_of_outages_pass_and_take_every_path_of_theirs() {
+    let mut coverage = Coverage::default();
     for (first, count) in
         [(FIRST_OUTAGE_SEED, 400), (FIRST_AFTERMATH_SEED, 200), (FIRST_CORRUPTION_SEED, 100)]
     {
-        let more = campaign(first..first + count, 2);
-        assert_eq!(more.failures, []);
-        sum.coverage.merge(&more.coverage);
+        let sum = campaign(first..first + count, 2);
+        assert_eq!(sum.failures, []);
+        coverage.merge(&sum.coverage);
     }
-    let untaken: Vec<_> = Path::ALL.iter().filter(|&&path| sum.coverage.count(path) == 0).collect();
+    let untaken: Vec<_> = OUTAGE_PATHS.iter().filter(|&&path| coverage.count(path) == 0).collect();
     assert!(untaken.is_empty(), "never reached: {untaken:?}");
 }
 

@@ -32,7 +32,17 @@ impl Ledger {
         })
     }
 
-    /// Whether the drive has committed the newest version of each chunk of the chain, and nothing else.
+    pub fn newest(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
+        let lines = self.lines.iter().filter(move |(place, _)| place.0 == chain);
+        lines.filter_map(|(place, line)| Some((place.1, line.last()?)))
+    }
+
+    pub fn has_written_off(&self, chain: ChainId) -> bool {
+        self.written_off.iter().any(|&(id, _)| id == chain)
+    }
+
+    /// Whether the drive has committed, for each chunk of the chain and no other, the version that must survive or a
+    /// later one that has been written off.
     pub fn is_matched_by(&self, chain: ChainId, drive: &Drive) -> bool {
         drive.all_committed(chain).all(|(chunk, _)| self.lines.contains_key(&(chain, chunk)))
             && self.current(chain).all(|(chunk, kept, later)| {

@@ -288,14 +288,21 @@ impl Cluster {
             && chain.members.iter().all(|member| is_current(member.target))
     }
 
-    /// Every member holds the newest version of each chunk, and nothing else.
+    /// Every member holds the newest version of each chunk, and nothing else. If an outage has cost the chain its last
+    /// versions, the members must agree on one of those or on the one before.
     fn has_settled(&self, chain: &Chain) -> bool {
+        let ledger = &self.world.ledger;
+        let has_lost_versions = self.world.scenario.outage.is_some() && ledger.has_written_off(chain.id);
         let targets = Vec::from_iter(chain.members.iter().filter_map(|member| self.target(member.target)));
         targets.iter().all(|target| {
             target.replicas[&chain.id].is_idle()
                 && target.drive.all_staged(chain.id).next().is_none()
-                && self.world.ledger.is_matched_by(chain.id, &target.drive)
-                && target.drive.all_committed(chain.id).eq(targets[0].drive.all_committed(chain.id))
+                && if has_lost_versions {
+                    ledger.is_matched_by(chain.id, &target.drive)
+                        && target.drive.all_committed(chain.id).eq(targets[0].drive.all_committed(chain.id))
+                } else {
+                    target.drive.all_committed(chain.id).eq(ledger.newest(chain.id))
+                }
         })
     }
 }
