@@ -7,7 +7,7 @@ were intact. No release had this bug: it came with [verifying the index](lost-in
 
 **Cause.** The chains waited for the drive, and a damaged drive is reformatted only once every chain is served.
 
-**Fix.** The heartbeat names a target that is too damaged to open, and its chains [resume without it](damaged-drive-is-outvoted.md). It is
+**Fix.** The heartbeat names a target that is too damaged to open, and its chains resume without it, [unless it may have newer writes](damaged-drive-is-outvoted.md). It is
 still not reformatted while a chain is unavailable or unproven. One flipped bit in a sector no longer keeps an index from being verified.
 
 **Cost.** A new field in the heartbeat. If the drive's identity is damaged too, its chains wait for `catena trust`.

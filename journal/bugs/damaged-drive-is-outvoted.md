@@ -5,14 +5,22 @@
 **How it showed.** Two drives of a chain lost a synced write in a power cut, before the manager had heard of it. The third had the write, but a passing
 read error made its index look damaged. The chain resumed from the two. The third opened five seconds later and was overwritten to match them, with no alert.
 
-**Cause.** [Chains do not wait for a damaged drive](chains-waited-for-a-damaged-drive.md), and the manager forgot that such a drive had yet to be compared.
+If the third stayed shut, the chain served the old data, and the drive was reformatted with no warning.
 
-**Fix.** The drive stays on record as an absentee until it has been reformatted or forgotten. If it opens, its newer writes are merged. If the chain has been written
-meanwhile, there is an alert or a warning, as for any absentee.
+**Cause.** [Chains did not wait for a damaged drive](chains-waited-for-a-damaged-drive.md), whatever it held, and the manager forgot that such a drive had yet to be compared.
 
-Still open: the chain serves the old data while the drive stays shut, and a drive that fails to open a second time is reformatted, with no warning.
-Nothing readable shows the loss then. The only remedy is to stop all of a drive's chains for `catena trust` whenever a power cut damages its index, which was itself a bug.
+**Fix.** Each checkpoint saves every chain's newest version in a file beside the index. That file and the log tell how far each chain had come on a drive
+whose index is lost, and the heartbeat reports it. An unproven chain goes on without the drive only if it has nothing newer than the members. If it has,
+or if that cannot be told, the chain waits for `catena trust`, which then warns of writes that are known to be given up. Meanwhile the drive is tried again every
+few seconds, and is not reformatted. A drive that a chain went on without stays on record as an absentee, and is compared if it opens.
 
-**Test.** `test_a_write_that_two_drives_lost_returns_with_a_drive_that_only_seemed_damaged` in `testing/regressions/test_outages.py`, and
-`a_drive_that_is_too_damaged_to_open_is_not_waited_for_but_is_compared_if_it_opens_later` in `crates/manager/src/planner/tests/outages.rs`.
-`test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged` shows what is open.
+**Cost.** One more small write and sync in each checkpoint, a new file on each drive, which the previous release ignores, and a new field in the heartbeat.
+Chains that were being written when a power cut damaged a drive may now need `catena trust`, because the drive may have staged a write before the others did.
+So do all the chains of a drive whose log is damaged.
+
+**Still open.** Only the newest versions are compared. Writes to different chunks can reach a drive out of order. So the loss is missed if the other two drives keep the
+last write that the chain ever took, and both lose an earlier one that it had overtaken. Comparing chunk by chunk needs the index that is lost.
+
+**Test.** `test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged` and its neighbour in `testing/regressions/test_outages.py`,
+the two tests of damaged drives in `crates/manager/src/planner/tests/outages.rs`, and `a_drive_without_its_index_tells_its_newest_versions_or_nothing` in
+`crates/chunks/src/tests/lost_writes.rs`. `a_damaged_drive_with_a_write_that_was_overtaken_is_waited_for` in the planner's tests shows what is open.

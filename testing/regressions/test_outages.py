@@ -11,7 +11,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -201,8 +200,11 @@ def test_a_write_that_two_drives_lost_returns_with_a_drive_that_only_seemed_dama
     expect_contents(path, b"new")
 
 
-@known_issue("damaged-drive-is-outvoted")
 def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(lab):
     path = lose_a_write_while_the_third_drive_is_damaged(lab, passes=False)
     found = attempt(read_file, path, seconds=30)
     expect(found != b"old" or lab.status()["possibly_rolled_back"], "old data is served with no warning")
+    expect(lab.status()["unproven"], "the status does not say what the chain waits for")
+    lab.admin("trust", "--drives-are-current")
+    expect_contents(path, b"old")
+    expect(lab.status()["possibly_rolled_back"], "the damaged drive's writes are given up with no warning")

@@ -108,6 +108,12 @@ impl Drive {
         Directory::lock(Arc::new(RealDisk), directory)?.identify(cluster)
     }
 
+    /// The newest version that the drive in `directory` has staged or committed in each chain, even if its index is
+    /// damaged. Returns `None` if that cannot be told.
+    pub fn newest_versions(directory: &Path) -> Option<Vec<(ChainId, Version)>> {
+        crate::newest::read(&Directory::lock(Arc::new(RealDisk), directory).ok()?)
+    }
+
     pub(crate) fn open_on(
         disk: Arc<dyn Disk>,
         path: &Path,

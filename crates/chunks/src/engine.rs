@@ -23,6 +23,7 @@ use crate::log::inline::{self, BatchData, PendingInline};
 use crate::log::watermark::Watermark;
 use crate::log::{Log, Position, Replay};
 use crate::maintenance::Wakeup;
+use crate::newest::NewestFile;
 use crate::record::{Change, Entry, Key};
 use crate::{Error, Options, Result};
 
@@ -41,6 +42,7 @@ pub struct Engine {
     pub data: Data,
     pub index: Index,
     pub log: Log,
+    newest: NewestFile,
     pending_inline: Mutex<PendingInline>,
     /// Held while space is allocated in the file system.
     pub growing: Mutex<()>,
@@ -86,6 +88,8 @@ impl Engine {
             data.restore(&inline::still_used(pieces, &changes))?;
             index.checkpoint(&changes, end)?;
         }
+        let newest = NewestFile::open(&directory)?;
+        newest.save(&index)?;
         let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);
         Ok(Self {
             catalog: Catalog::new(index.summary()?.inventory, index.staged()?).into(),
@@ -94,6 +98,7 @@ impl Engine {
             index,
             pending_inline: PendingInline::new(log.change_limit_bytes() / 2).into(),
             log,
+            newest,
             growing: Mutex::default(),
             overdrawing: Mutex::default(),
             log_wakeup: Wakeup::default(),
@@ -257,6 +262,7 @@ impl Engine {
             self.fail_on_error(self.data.sync())?;
             self.fail_on_error(self.index.checkpoint(&changes, end))?;
             self.fail_on_error(self.log.sync_mirror_now())?;
+            self.fail_on_error(self.newest.save(&self.index))?;
             if self.preallocates {
                 self.fail_on_error(self.preallocate_index())?;
             }

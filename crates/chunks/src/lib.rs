@@ -49,6 +49,7 @@ mod error;
 mod index;
 mod log;
 mod maintenance;
+mod newest;
 mod patch;
 mod pinned;
 mod queue;

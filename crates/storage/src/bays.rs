@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use catena_chunks::{Drive, Error, Label, Options};
 use catena_types::heartbeat::{BayInfo, TargetReport};
-use catena_types::{Buffer, ClusterId, TargetId};
+use catena_types::{Buffer, ChainId, ClusterId, TargetId, Version};
 use catena_wire::spawn_at_default_priority;
 use parking_lot::RwLock;
 
@@ -69,6 +69,7 @@ enum Content {
     /// A thread is opening the drive. `problem` says why the last attempt failed.
     Opening {
         problem: String,
+        damage: Option<Damage>,
     },
     Empty {
         problem: String,
@@ -78,11 +79,11 @@ enum Content {
 }
 
 /// Why a drive must be reformatted. By the time that this is allowed, the directory may hold a different drive.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Damage {
-    /// The drive could not be opened. It is reformatted only if opening it fails again. It has this identity,
-    /// unless that is damaged too.
-    AtOpening(Option<TargetId>),
+    /// The drive could not be opened. It is reformatted only if opening it fails again. The fields are what can
+    /// still be read of it: see [`BayInfo`].
+    AtOpening { target: Option<TargetId>, newest: Option<Vec<(ChainId, Version)>> },
     /// This target found damage while it ran. It is reformatted even if it opens without error.
     Of(TargetId),
 }
@@ -98,14 +99,15 @@ struct NotOpened {
 
 impl From<Error> for NotOpened {
     fn from(error: Error) -> Self {
-        let damage = matches!(error, Error::Damaged(_)).then_some(Damage::AtOpening(None));
+        let damage =
+            matches!(error, Error::Damaged(_)).then_some(Damage::AtOpening { target: None, newest: None });
         Self { problem: error.to_string(), damage }
     }
 }
 
 impl Bay {
     fn new(directory: PathBuf, number: u16) -> Self {
-        let content = Content::Opening { problem: "the drive has not answered yet".into() };
+        let content = Content::Opening { problem: "the drive has not answered yet".into(), damage: None };
         Self { directory, number, content, backoff: Duration::ZERO }
     }
 
@@ -116,17 +118,21 @@ impl Bay {
     fn problem(&self) -> Option<&String> {
         match &self.content {
             Content::InUse { .. } => None,
-            Content::Opening { problem } | Content::Empty { problem, .. } => Some(problem),
+            Content::Opening { problem, .. } | Content::Empty { problem, .. } => Some(problem),
         }
     }
 
     fn info(&self) -> BayInfo {
         let directory = self.directory.display().to_string();
-        let damaged = match self.content {
-            Content::Empty { damage: Some(Damage::AtOpening(target)), .. } => target,
-            _ => None,
+        let damage = match &self.content {
+            Content::InUse { .. } => None,
+            Content::Opening { damage, .. } | Content::Empty { damage, .. } => damage.clone(),
         };
-        BayInfo { number: self.number, directory, problem: self.problem().cloned(), damaged }
+        let (damaged, newest) = match damage {
+            Some(Damage::AtOpening { target, newest }) => (target, newest),
+            _ => (None, None),
+        };
+        BayInfo { number: self.number, directory, problem: self.problem().cloned(), damaged, newest }
     }
 
     fn leave_empty(&mut self, NotOpened { problem, damage }: NotOpened) {
@@ -151,8 +157,8 @@ impl Bay {
 
     /// Returns false unless the bay was empty.
     fn begin_opening(&mut self) -> bool {
-        let Content::Empty { problem, .. } = &self.content else { return false };
-        self.content = Content::Opening { problem: problem.clone() };
+        let Content::Empty { problem, damage, .. } = &self.content else { return false };
+        self.content = Content::Opening { problem: problem.clone(), damage: damage.clone() };
         true
     }
 }
@@ -251,7 +257,7 @@ impl Bays {
                 let target = Drive::identify(directory, self.cluster).ok().flatten();
                 return Err(NotOpened {
                     problem: error.to_string(),
-                    damage: Some(Damage::AtOpening(target)),
+                    damage: Some(Damage::AtOpening { target, newest: Drive::newest_versions(directory) }),
                 });
             }
             (Ok(drive), Some(Damage::Of(id))) if drive.id() == id => {
@@ -339,22 +345,28 @@ impl Bays {
     }
 
     /// Closes the targets that have failed, and starts to reopen the drives whose retry is due. A damaged drive is
-    /// reformatted, which destroys its data, and so is reopened only if `may_reformat` returns true.
-    pub fn reopen_failed(self: &Arc<Self>, may_reformat: impl FnOnce() -> bool) {
+    /// reformatted, which destroys its data, only if `may_reformat` returns `Some(true)`. On `Some(false)`, one that failed to
+    /// open is tried again as it is, because chains may be waiting for it and the error may have passed.
+    pub fn reopen_failed(self: &Arc<Self>, may_reformat: impl FnOnce() -> Option<bool>) {
         let mut state = self.state.write();
         let failed =
             Vec::from_iter(state.bays.iter_mut().filter_map(|bay| Some((bay.take_failed()?, bay.number))));
         failed.into_iter().for_each(|(target, number)| state.close(target, number));
-        let due = Vec::from_iter(state.bays.iter().filter_map(|bay| match bay.content {
-            Content::Empty { damage, retry_at, .. } if retry_at <= Instant::now() => {
-                Some((bay.directory.clone(), damage))
+        let due = Vec::from_iter(state.bays.iter().filter_map(|bay| match &bay.content {
+            Content::Empty { damage, retry_at, .. } if *retry_at <= Instant::now() => {
+                Some((bay.directory.clone(), damage.clone()))
             }
             _ => None,
         }));
         drop(state);
-        let may_reformat = due.iter().any(|(_, damage)| damage.is_some()) && may_reformat();
+        let may_reformat = due.iter().any(|(_, damage)| damage.is_some()).then(may_reformat).flatten();
         for (directory, damage) in due {
-            if (may_reformat || damage.is_none()) && self.begin_opening(&directory) {
+            let damage = match (damage, may_reformat) {
+                (damage, Some(true)) => damage,
+                (None, _) | (Some(Damage::AtOpening { .. }), Some(false)) => None,
+                _ => continue,
+            };
+            if self.begin_opening(&directory) {
                 let bays = self.clone();
                 spawn_at_default_priority("open-drive", move || bays.open_while_serving(&directory, damage));
             }

@@ -105,7 +105,7 @@ impl Server {
                 ask_at = Instant::now() + ASK_INTERVAL;
                 self.reformat_damaged_drives(&manager);
             }
-            self.bays.reopen_failed(|| may_ask && every_chain_is_served(&manager));
+            self.bays.reopen_failed(|| may_ask.then(|| every_chain_is_served(&manager)));
             std::thread::sleep(RECOVERY_INTERVAL);
         }
     }

@@ -111,6 +111,8 @@ pub struct BayInfo {
     pub problem: Option<String>,
     /// The target that is there, if it is so damaged that it cannot be opened, and is waiting to be reformatted.
     pub damaged: Option<TargetId>,
+    /// The newest version that the damaged target had staged or committed in each chain, if that can still be read.
+    pub newest: Option<Vec<(ChainId, Version)>>,
 }
 
 /// One drive's part of a [`Heartbeat`].

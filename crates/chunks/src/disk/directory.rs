@@ -18,11 +18,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, DiskFile, Mutation, at};
+use crate::record::encode;
 use crate::{Error, FAULT_FILE, Result, THROTTLE_FILE};
 
 pub const INDEX_FILE: &str = "index";
 pub const LOG_FILE: &str = "log";
 pub const LOG_MIRROR_FILE: &str = "log-mirror";
+pub const NEWEST_FILE: &str = "newest";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
@@ -263,12 +265,26 @@ impl Directory {
     }
 }
 
+/// Encodes a value with a checksum, for a file that is overwritten in place. Other bytes may follow it there.
+pub fn encode_checked(value: &impl Serialize) -> Vec<u8> {
+    let body = encode(value);
+    [&checksum(&body).to_le_bytes()[..], &body].concat()
+}
+
+/// Returns `None` if the write of [`encode_checked`] was torn, or never happened.
+pub fn decode_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (sum, body) = bytes.split_first_chunk()?;
+    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    (u32::from_le_bytes(*sum) == checksum(&body[..body.len() - rest.len()])).then_some(value)
+}
+
 pub fn data_file_number(name: &str) -> Option<u64> {
     name.strip_prefix(DATA_PREFIX)?.parse().ok()
 }
 
 fn is_ours(name: &str) -> bool {
-    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE].contains(&name)
+    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE, NEWEST_FILE]
+        .contains(&name)
         || SIDECAR_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))
         || data_file_number(name).is_some()
 }

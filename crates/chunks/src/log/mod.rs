@@ -195,6 +195,17 @@ impl Log {
         Ok(ring)
     }
 
+    /// Whether the batch before `end` is still in the ring, or else the log has never been written. If not, a replay that
+    /// stopped at `end` began at a place that has been reused. Call it after [`Self::replay`].
+    pub fn has_batch_before(&self, end: Position) -> bool {
+        let claims = self.claims.lock();
+        let mut numbers = claims.iter().flatten().flatten();
+        match end.batches.checked_sub(1) {
+            Some(last) => numbers.any(|&number| number == last),
+            None => numbers.next().is_none(),
+        }
+    }
+
     /// Reads every complete batch from `start` on. A missing batch that has successors is [`Error::Damaged`].
     pub fn replay(&self, start: Position) -> Result<Replay> {
         let rings = [self.read_ring(Some(&self.file))?, self.read_ring(self.mirror.as_ref())?];

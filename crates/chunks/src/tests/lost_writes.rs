@@ -309,3 +309,23 @@ fn any_one_flushed_page_lost_under_a_mixed_workload_gives_the_right_data_or_dama
     }
     assert!(damaged > 0 && whole > 0);
 }
+
+#[test]
+fn a_drive_without_its_index_tells_its_newest_versions_or_nothing() {
+    let directory = scratch();
+    let (path, idle) = (directory.path(), ChainId(9));
+    let drive = open_on(Arc::new(RealDisk), path).unwrap();
+    drive.install(idle, chunk(0), Some((state(7, 0), &Payload::default()))).unwrap();
+    let early = fs::read(path.join("newest")).unwrap();
+    let (last, patch) = (5 * LOG_PAGES, Patch { offset: 0, length: 10, ..Patch::EMPTY });
+    (1..last).for_each(|sequence| write(&drive, 0, sequence, patch).unwrap());
+    let reservation = drive.reserve(CHAIN, chunk(0), patch).unwrap();
+    drive.stage(reservation, state(last, 10), &payload(last, 0, 10)).unwrap();
+    drop(drive);
+    fs::write(path.join("index"), b"").unwrap();
+    assert_eq!(Drive::newest_versions(path), Some(vec![(CHAIN, version(last)), (idle, version(7))]));
+    fs::write(path.join("newest"), early).unwrap();
+    assert_eq!(Drive::newest_versions(path), None, "the file is older than the log's ring");
+    fs::remove_file(path.join("newest")).unwrap();
+    assert_eq!(Drive::newest_versions(path), None, "the previous release wrote no such file");
+}

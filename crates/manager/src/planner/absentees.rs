@@ -2,7 +2,7 @@
 //! them.
 //!
 //! After an outage a chain resumes without some of its copies if a holder has proved itself, or if the operator says
-//! so (`reconcile`, `trust`), and it waits for no damaged drive. The operator may be wrong, and the drive may open. So the chain records its newest version at that moment, and
+//! so (`reconcile`, `trust`), or without a damaged drive that has nothing newer. The operator may be wrong. So the chain records its newest version at that moment, and
 //! the former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
 //! copy, until it has reported its own newest version.
 //!

@@ -298,11 +298,20 @@ impl Fleet {
     }
 
     /// Whether the target has been given up, or is too damaged to open, so that it is not expected back. A damaged drive
-    /// is reformatted only once every chain is served, so no chain may wait for that. It may open after all.
+    /// may open after all.
     pub fn is_retired(&self, target: &Target) -> bool {
+        self.is_given_up(target) || self.damaged_bay(target).is_some()
+    }
+
+    fn damaged_bay(&self, target: &Target) -> Option<&BayInfo> {
         let mut bays = self.servers[&target.record.server].unusable.iter();
-        self.is_given_up(target)
-            || bays.any(|bay| bay.damaged == Some(target.record.id)) && !self.is_up(target)
+        bays.find(|bay| bay.damaged == Some(target.record.id)).filter(|_| !self.is_up(target))
+    }
+
+    /// The chain's newest version on a target that is too damaged to open, if its server can still read that.
+    pub fn newest_on_damaged(&self, target: &Target, chain: ChainId) -> Option<Version> {
+        let newest = self.damaged_bay(target)?.newest.as_ref()?;
+        Some(newest.iter().find(|&&(id, _)| id == chain).map(|&(_, version)| version).unwrap_or_default())
     }
 
     pub fn membership(&self, target: TargetId) -> Membership {

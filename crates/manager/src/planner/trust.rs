@@ -15,7 +15,7 @@ use catena_types::{ChainId, TargetId};
 use catena_wire::manager::{Response, UnprovenChain};
 
 use super::Planner;
-use super::record::ChainRecord;
+use super::record::{ChainRecord, Membership};
 
 /// Which copies the operator lets a chain resume from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,9 @@ impl Planner {
         let trusted = self.trusting.remove(&chain.id)?;
         let copies = self.last_resorts(chain, trusted);
         let Some(&successor) = copies.first() else {
+            // Such a drive will now be reformatted, so this is the last chance to warn.
+            let is_ahead = |it: &Membership| self.is_damaged_drive_ahead(chain, it.target) == Some(true);
+            chain.may_have_lost_writes |= chain.is_suspect && chain.unreconciled.iter().any(is_ahead);
             chain.is_suspect = false;
             return None;
         };
@@ -108,7 +111,7 @@ impl Planner {
         };
         let is_awaited = |&target: &TargetId| {
             let drive = &self.fleet.targets[&target];
-            !self.fleet.is_retired(drive)
+            self.is_expected(chain, target)
                 && (self.is_down(drive)
                     || self.is_stalled(drive)
                     || chain.has_member(survivor)

@@ -95,19 +95,57 @@ fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
     }
 }
 
+/// Restarts a server with drives that do not open, and returns their last reports.
+fn restart_damaged(
+    cluster: &mut Cluster,
+    index: usize,
+    newest: Option<Vec<(ChainId, Version)>>,
+) -> Vec<TargetReport> {
+    let drives = std::mem::take(&mut cluster.nodes[index].heartbeat.targets);
+    let bay = |(number, drive): (u16, &TargetReport)| BayInfo {
+        number,
+        directory: String::new(),
+        problem: Some("damaged".into()),
+        damaged: Some(drive.id),
+        newest: newest.clone(),
+    };
+    cluster.nodes[index].heartbeat.unusable = (0..).zip(&drives).map(bay).collect();
+    cluster.restart(index);
+    drives
+}
+
+#[test]
+fn a_damaged_drive_that_may_have_newer_writes_is_waited_for_until_the_operator_trusts_the_others() {
+    let ahead = vec![(CHAIN, Version { chain: ChainVersion(1), sequence: 9 })];
+    for (newest, warned) in [(None, vec![]), (Some(ahead), vec![CHAIN])] {
+        let (mut cluster, [.., tail]) = two_return(3);
+        restart_damaged(&mut cluster, tail, newest);
+        assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, format!("storage-{tail}"));
+        cluster.fail_over(true);
+        assert_waits(&mut cluster);
+        trust(&mut cluster);
+        cluster.until(seconds(8), |cluster| cluster.all_take_writes());
+        assert_eq!(cluster.status().possibly_rolled_back, warned);
+    }
+}
+
+// Known issue: damaged-drive-is-outvoted
+#[test]
+#[should_panic(expected = "it serves")]
+fn a_damaged_drive_with_a_write_that_was_overtaken_is_waited_for() {
+    let (mut cluster, [.., tail]) = two_return(3);
+    let last = Version { chain: ChainVersion(1), sequence: 9 };
+    cluster.nodes.iter_mut().for_each(|node| node.highest = last);
+    cluster.nodes[tail].is_ahead = true;
+    restart_damaged(&mut cluster, tail, Some(vec![(CHAIN, last)]));
+    assert_waits(&mut cluster);
+}
+
 #[test]
 fn a_drive_that_is_too_damaged_to_open_is_not_waited_for_but_is_compared_if_it_opens_later() {
     for is_reformatted in [false, true] {
         let (mut cluster, [.., tail]) = two_return(3);
-        let drives = std::mem::take(&mut cluster.nodes[tail].heartbeat.targets);
-        let bay = |(number, drive): (u16, &TargetReport)| BayInfo {
-            number,
-            directory: String::new(),
-            problem: Some("damaged".into()),
-            damaged: Some(drive.id),
-        };
-        cluster.nodes[tail].heartbeat.unusable = (0..).zip(&drives).map(bay).collect();
-        cluster.restart(tail);
+        let drives = restart_damaged(&mut cluster, tail, Some(Vec::new()));
         cluster.until(seconds(8), |cluster| cluster.all_take_writes());
         cluster.fail_over(true);
         cluster.run(seconds(5));
