@@ -40,6 +40,8 @@ use super::record::{Membership, ServerId};
 
 /// How long a part must be under suspicion before a failed trial takes it out.
 const VERDICT_AFTER: Duration = Duration::from_secs(2);
+/// How long a link must be stalled, while others have room, before the limit on exclusions is raised for it.
+const BEYOND_DOUBT_AFTER: Duration = Duration::from_secs(10);
 const MIN_EXCLUSION: Duration = Duration::from_secs(4);
 /// A dead server usually restarts with its data, so its chains wait minutes for it. A faulty part seldom
 /// recovers.
@@ -91,8 +93,9 @@ pub(super) struct Suspects {
     silences: BTreeMap<(ServerId, ServerId), SilenceReport>,
     /// The servers that leave chains because of a faulty path.
     blamed: BTreeSet<ServerId>,
-    /// The parts that are losing far more packets than their peers at the moment, and since when they have
-    /// without a break.
+    /// Since when each part has lost clearly more packets than its peers, without a break.
+    losing_since: BTreeMap<Part, Moment>,
+    /// Those of them that are suspected for it at the moment, and since when they have been without a break.
     lossy: BTreeMap<Part, (Loss, Moment)>,
     last_probe: u64,
 }
@@ -261,7 +264,11 @@ impl Planner {
         }
         suspect.has_lasted = true;
         let verdict = if suspect.has_stalled { Verdict::Stalled } else { Verdict::Slow };
-        if failure.may_exclude && Some(verdict) > suspect.verdict && self.may_exclude_another(part, verdict) {
+        let is_beyond_doubt = failure.have_peers_room && self.now - suspect.since >= BEYOND_DOUBT_AFTER;
+        if failure.may_exclude
+            && Some(verdict) > suspect.verdict
+            && self.may_exclude_another(part, verdict, is_beyond_doubt)
+        {
             self.pass_verdict(part, suspect, verdict);
         }
     }
@@ -284,8 +291,9 @@ impl Planner {
 
     /// Limits the number of excluded parts. When many parts fail together the cause is more likely a shared
     /// one, such as a congested switch, and rebuilding them all would add to the load. A drive that has
-    /// finished nothing for many seconds, while its peers work, is beyond that doubt.
-    fn may_exclude_another(&self, part: Part, verdict: Verdict) -> bool {
+    /// finished nothing for many seconds, while its peers work, is beyond that doubt. So is a link that has
+    /// been stalled for as long, while the links that it is compared with have room.
+    fn may_exclude_another(&self, part: Part, verdict: Verdict, is_beyond_doubt: bool) -> bool {
         let (drives, links) = (self.fleet.targets.len(), self.fleet.servers.len());
         let limit = match (part, verdict) {
             (Part::Drive(_), Verdict::Slow) => (drives / 8).max(1),
@@ -294,6 +302,7 @@ impl Planner {
             }
             (Part::Drive(_), Verdict::Stalled) => (drives / 4).max(2),
             (Part::Link(_), Verdict::Slow) => (links / 16).max(1),
+            (Part::Link(_), Verdict::Stalled) if is_beyond_doubt => (links / 2).max(2),
             (Part::Link(_), Verdict::Stalled) => (links / 16).max(2),
             (Part::Path(..), _) => return true,
         };

@@ -197,7 +197,13 @@ impl Planner {
         });
         let lossy = lossy_parts(flows.collect());
         let before = std::mem::take(&mut self.suspects.lossy);
+        let losing_before = std::mem::take(&mut self.suspects.losing_since);
         for (part, loss) in lossy {
+            let losing_since = losing_before.get(&part).copied().unwrap_or(self.now);
+            self.suspects.losing_since.insert(part, losing_since);
+            if !loss.is_suspected_after(self.now - losing_since) {
+                continue;
+            }
             let since = before.get(&part).map_or(self.now, |&(_, since)| since);
             self.suspects.lossy.insert(part, (loss, since));
             if self.may_be_suspected(part) {

@@ -77,6 +77,8 @@ pub(super) struct Failure {
     pub is_unreachable: bool,
     /// False if the part is only a little slow, or if other traffic explains its slowness.
     pub may_exclude: bool,
+    /// The controls of a network trial were quick, so the network as a whole is not saturated.
+    pub have_peers_room: bool,
 }
 
 impl Failure {
@@ -88,6 +90,8 @@ impl Failure {
             is_stalled: is_overdue && probe.moved_bytes < PROBE_BYTES.into(),
             is_unreachable: false,
             may_exclude,
+            have_peers_room: peer_service_time
+                < Work { us: HARMLESS_NETWORK_PROBE_US, bytes: PROBE_BYTES.into() }.service_time(),
         }
     }
 }
@@ -297,7 +301,13 @@ impl Planner {
         let are_links_free = !controls.is_empty() && controls.iter().all(|it| it.is_finished && is_quick(it));
         let is_proven = are_links_free || self.now - *since >= MAX_LOSS_BURST;
         let finding = is_proven.then(|| loss.describe());
-        Some(Failure { finding, is_stalled: true, is_unreachable: false, may_exclude: is_proven })
+        Some(Failure {
+            finding,
+            is_stalled: true,
+            is_unreachable: false,
+            may_exclude: is_proven,
+            have_peers_room: are_links_free,
+        })
     }
 
     fn carries_as_much_as_a_partner(&self, id: ServerId, trial: &Trial) -> bool {
@@ -419,7 +429,13 @@ fn evaluate_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
         return Outcome::Undecided;
     }
     let finding = Some(format!("no connection could be made for {PROBE_TIMEOUT:?}"));
-    Outcome::Bad(Failure { finding, is_stalled: true, is_unreachable: true, may_exclude: true })
+    Outcome::Bad(Failure {
+        finding,
+        is_stalled: true,
+        is_unreachable: true,
+        may_exclude: true,
+        have_peers_room: false,
+    })
 }
 
 /// The data that a control must move in order to count. On full links a probe moves little, and the amount is

@@ -1,5 +1,6 @@
 //! Drives and links that slow down, stall and recover.
 
+use catena_types::heartbeat::Segments;
 use catena_wire::manager::TargetState;
 
 use super::cluster::{Cluster, State};
@@ -194,4 +195,76 @@ fn a_link_that_is_full_or_as_slow_as_all_the_others_keeps_its_chains() {
         cluster.run(seconds(20));
         assert_eq!(cluster.chains(), before);
     }
+}
+
+#[test]
+fn links_that_stall_for_long_beside_free_ones_leave_their_chains_however_many_they_are() {
+    let mut cluster = Cluster::with(12, 1, Default::default());
+    for node in &mut cluster.nodes[..5] {
+        (node.link_mibps, node.heartbeat.delay) = (1, ms(200));
+    }
+    let gone = |cluster: &Cluster| (0..5).filter(|&index| cluster.memberships(index) == 0).count();
+    cluster.run(seconds(9));
+    assert!(gone(&cluster) <= 2);
+    cluster.until(seconds(30), |cluster| gone(cluster) == 5);
+    cluster.until_replicated(seconds(30));
+}
+
+#[test]
+fn many_slow_links_keep_their_chains_if_the_others_are_saturated_too() {
+    let mut cluster = Cluster::with(12, 1, Default::default());
+    cluster.nodes.iter_mut().for_each(|node| node.link_mibps = 8);
+    for node in &mut cluster.nodes[..5] {
+        (node.link_mibps, node.heartbeat.delay) = (1, ms(200));
+    }
+    cluster.run(seconds(60));
+    assert!((0..5).filter(|&index| cluster.memberships(index) == 0).count() <= 2);
+}
+
+/// Every link is saturated, and each server reports that it sends `percent(from, to)` of its segments again.
+fn saturate(cluster: &mut Cluster, percent: impl Fn(usize, usize) -> u32) {
+    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.heartbeat.address).enumerate());
+    for (from, node) in cluster.nodes.iter_mut().enumerate() {
+        (node.link_mibps, node.traffic_mibps) = (1, if from == 3 { 10 } else { 20 });
+        let segments = |&(to, address)| (address, Segments { sent: 100, resent: percent(from, to) });
+        node.heartbeat.network.segments = addresses.iter().map(segments).collect();
+    }
+}
+
+fn chains_with_all_of(cluster: &Cluster, nodes: &[usize]) -> usize {
+    let has_all = |members: Vec<usize>| nodes.iter().all(|node| members.contains(node));
+    cluster.chains().iter().filter(|chain| has_all(cluster.members(chain.id))).count()
+}
+
+#[test]
+fn a_link_or_path_that_drops_packets_is_found_although_saturated_ones_drop_many_too() {
+    for ends in [&[3][..], &[3, 4]] {
+        let mut cluster = Cluster::of(8);
+        // It loses 30% of what congestion leaves.
+        saturate(
+            &mut cluster,
+            |from, to| if ends.iter().all(|end| [from, to].contains(end)) { 44 } else { 20 },
+        );
+        cluster.until(seconds(30), |cluster| chains_with_all_of(cluster, ends) == 0);
+    }
+}
+
+#[test]
+fn a_saturated_link_keeps_its_chains_if_it_loses_a_little_more_than_its_peers_or_not_for_long() {
+    let mut cluster = Cluster::of(8);
+    let before = cluster.chains();
+    for (percent, span) in [(34, 30), (55, 7), (20, 1), (55, 7)] {
+        saturate(&mut cluster, |from, to| if [from, to].contains(&3) { percent } else { 20 });
+        cluster.run(seconds(span));
+    }
+    assert_eq!(cluster.chains(), before);
+}
+
+// Known issue: some-partial-faults-stall-without-limit
+#[test]
+#[should_panic(expected = "still waiting")]
+fn a_link_that_drops_a_sixth_of_its_packets_among_saturated_ones_is_found() {
+    let mut cluster = Cluster::of(8);
+    saturate(&mut cluster, |from, to| if [from, to].contains(&3) { 33 } else { 20 });
+    cluster.until(seconds(60), |cluster| cluster.memberships(3) == 0);
 }
