@@ -118,4 +118,4 @@ was readmitted. Readmission now needs a probe that finishes.
   loss of that one member would then lose acknowledged data. A client could instead move the chunk to another chain before it changes it. That is not built.
 - A cut is found only when a write has to cross it.
 - Verdicts live in the manager's memory. After a failover a faulty part must be caught again, and its count of relapses starts over.
-- Clients report nothing. A link that is bad only between one host and one server is left to that host's hedged reads.
+- Clients report nothing. A link that is bad only between one host and one server is left to that host, which [goes around it](bugs/some-partial-faults-stall-without-limit.md).

@@ -84,6 +84,6 @@ The simulator has a bad link and a bad path among full links, one overloaded lin
 
 ## Limits
 
-- If the median link itself loses over 10% of its packets, a link that loses 30% does not stand out. For a path the same holds from about 4%.
+- If the median link itself loses over 10% of its packets, a link that loses 30% does not stand out. For a path the same holds from about 4%. [A later rule](bugs/some-partial-faults-stall-without-limit.md) finds those, more slowly.
 - On such a network the verdict can take several trials, and a link that is still lossy may pass enough of them to be readmitted.
 - Loss of under 20% is judged by speed alone.

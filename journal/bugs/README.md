@@ -12,7 +12,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [One volume's writer can fill every drive, and a server's credentials cannot be revoked](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [A hostile writer can have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
-| [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
@@ -39,6 +38,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
+| [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |

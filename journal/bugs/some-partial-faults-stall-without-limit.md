@@ -1,16 +1,27 @@
 # Some partial faults stall calls without limit
 
-**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** partly fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
-**How it showed.** Calls wait for as long as the fault lasts if it is a host's own link that is bad, if many servers' links are bad at
-once, or if a link drops packets while all links are saturated.
+**How it showed.** Calls waited for as long as the fault lasted if it was a host's own link to one server that was bad, if many servers' links were bad at
+once, or if a link dropped packets while all links were saturated.
 
-**Cause.** The manager tests only the servers' links, and takes only a part of them out of use. On saturated links it cannot tell a
-faulty one from the rest.
+**Cause.** The manager tests only the servers' links, and took at most a sixteenth of them out of use. A lossy link had to lose three times as much as
+the median link, and a path eight times as much as its ends, which is out of reach where congestion alone drops many packets.
 
-**Fix.** Not yet attempted. Let a host route around its own slow link, as it does around a dead one. It must first tell that link from saturated ones,
-on which sending a chunk again only adds to the load. [Many hung drives](many-hung-drives-stall-writes.md) no longer stall writes.
+**Fix.**
 
-**Test.** `test_a_host_works_around_its_own_slow_link_to_one_server` in
-`testing/regressions/test_client_stalls.py`. The saturated links have no test here, because they need the rate-limited networks of
-`testing/measure/full-links`.
+- A host hedges a read or a write that the network has held up for a second, through another member. If the hedge is four times quicker, the host avoids that link for 30 s.
+  Hedges that prove nothing become rare, down to one in 32 s for each host, so saturated links get little more load.
+- A link that has been stalled for ten seconds, while the links that it is compared with have room, leaves its chains unless half of all links have.
+- A link or path is also suspected if, for eight seconds without a break, it loses a fifth of the packets that congestion leaves its peers.
+
+[Many hung drives](many-hung-drives-stall-writes.md) no longer stall writes either.
+
+**Still open.** Among saturated links, one that drops under a fifth of its packets stays in use, and so does a slow one that drops none. Healthy links differ
+[by as much](../lossy-links.md#the-rule) there. Calls over such a link end, but in no stated time. The same holds if a host's links to all servers are slow.
+
+**Cost.** A write that goes around a link crosses one more. The manager's two new rules have been tested against its model of a network, and not on real saturated links.
+
+**Test.** `test_a_host_works_around_its_own_slow_link_to_one_server` and `test_a_host_reads_around_its_own_slow_link_to_one_server` in `testing/regressions/test_client_stalls.py`.
+In `crates/manager/src/planner/tests/stragglers.rs`: `links_that_stall_for_long_beside_free_ones_leave_their_chains_however_many_they_are` and
+`a_link_or_path_that_drops_packets_is_found_although_saturated_ones_drop_many_too`. `a_link_that_drops_a_sixth_of_its_packets_among_saturated_ones_is_found` is expected to fail.

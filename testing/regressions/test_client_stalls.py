@@ -19,6 +19,7 @@ from harness import (
     in_thread,
     known_issue,
     read_file,
+    summary,
     wait_until,
     write_file,
 )
@@ -180,13 +181,29 @@ def test_a_read_can_be_killed_during_an_outage(lab, case):
     expect_that_sigkill_ends(reader)
 
 
-@known_issue("some-partial-faults-stall-without-limit")
-def test_a_host_works_around_its_own_slow_link_to_one_server(lab):
-    lab.up(mounts=1)
-    write_file(lab.path(0, "file"), bytes(CHUNK))
-    lab.do("cut", "mount-0", "--from", lab.members("file")[0], "--mbit", 1)
-    outcome = attempt(write_file, lab.path(0, "file"), os.urandom(CHUNK), 0, seconds=25)
-    expect(outcome is None, f"an overwrite of one chunk gives {outcome!r}")
+@pytest.mark.parametrize("chunks, fault", [(1, "--mbit=1"), (24, "--mbit=1"), (24, "--loss=40")])
+def test_a_host_works_around_its_own_slow_link_to_one_server(lab, chunks, fault):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(chunks * CHUNK))
+    lab.do("cut", "mount-0", "--from", lab.members("file")[0], fault)
+    data = os.urandom(chunks * CHUNK)
+    outcome = attempt(write_file, lab.path(0, "file"), data, 0, seconds=25)
+    expect(outcome is None, f"the overwrite gives {outcome!r}")
+    expect(read_file(lab.path(1, "file")) == data, "another host reads other bytes")
+
+
+def test_a_host_reads_around_its_own_slow_link_to_one_server(lab):
+    lab.up()
+    data, names = os.urandom(CHUNK), [f"file-{number}" for number in range(48)]
+    for name in names:
+        write_file(lab.path(1, name), data)
+    # With small packets the answers keep arriving, so the reads do not look stalled.
+    lab.run("ip", "link", "set", "lo", "mtu", "1500", "gso_max_size", "1500", "gso_max_segs", "1")
+    lab.do("cut", "mount-0", "--from", "storage-0", "--mbit=1")
+    reads = [in_thread(read_file, lab.path(0, name)) for name in names]
+    eventually(lambda: all(read.has_ended() for read in reads), 25)
+    wrong = [summary(found) for read in reads if (found := read.outcome(0)) != data]
+    expect(not wrong, f"reads give {wrong}")
 
 
 def test_overwrites_go_on_while_three_of_eight_drives_hang(lab):

@@ -47,6 +47,10 @@ pub struct Call<'a> {
     /// What is left to send after the request. `None` once everything has been sent.
     unsent: Option<&'a [u8]>,
     last_progress: Instant,
+    began: Instant,
+    is_large: bool,
+    /// Since when every check has found the request waiting for the network.
+    held_up_since: Option<Instant>,
 }
 
 impl<'a> Call<'a> {
@@ -61,7 +65,19 @@ impl<'a> Call<'a> {
             None => Link::Opening(shared.lanes.open(address)?),
         };
         let (chain, request, unsent) = (request.route().map(|route| route.chain), Some(request), Some(bytes));
-        Ok(Self { shared, address, chain, link, request, unsent, last_progress: Instant::now() })
+        let (began, is_large) = (Instant::now(), bytes.len() >= LARGE_BYTES);
+        Ok(Self {
+            shared,
+            address,
+            chain,
+            link,
+            request,
+            unsent,
+            last_progress: began,
+            began,
+            is_large,
+            held_up_since: None,
+        })
     }
 
     /// Whether the server can have seen any of the request.
@@ -164,27 +180,73 @@ impl<'a> Call<'a> {
         deadline: Deadline<'_>,
         is_wanted: impl Fn() -> bool,
     ) -> Result<CallOutcome, Error> {
-        let began = Instant::now();
-        let is_large = self.unsent.is_some_and(|bytes| bytes.len() >= LARGE_BYTES);
-        let quickest_tick = if is_large { MAX_TICK } else { TICK };
         loop {
-            match self.try_response() {
-                Ok(Some(response)) => {
-                    if !matches!(&response, Response::Data(data) if data.length > 0) {
-                        self.finish();
-                    }
-                    return Ok(CallOutcome::Answered(response));
-                }
-                Ok(None) if is_wanted() && self.check_server(Instant::now()).is_ok() => {}
-                _ => {
-                    self.request_probe();
-                    return Ok(if self.has_begun() { CallOutcome::Unanswered } else { CallOutcome::Unsent });
-                }
+            if let Some(outcome) = self.try_complete(&is_wanted) {
+                return Ok(self.end(outcome));
             }
-            deadline.check(format_args!("the storage server at {}", self.address))?;
-            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(quickest_tick, MAX_TICK));
+            wait_for_any([&self], deadline)?;
         }
     }
+
+    /// One step of [`Self::complete`]. The outcome must be passed to [`Self::end`].
+    pub fn try_complete(&mut self, is_wanted: impl Fn() -> bool) -> Option<CallOutcome> {
+        match self.try_response() {
+            Ok(Some(response)) => Some(CallOutcome::Answered(response)),
+            Ok(None) if is_wanted() && self.check_server(Instant::now()).is_ok() => None,
+            _ if self.has_begun() => Some(CallOutcome::Unanswered),
+            _ => Some(CallOutcome::Unsent),
+        }
+    }
+
+    /// Keeps the lane if it is fit for another request, and has a server that did not answer probed.
+    pub fn end(self, outcome: CallOutcome) -> CallOutcome {
+        match &outcome {
+            CallOutcome::Answered(Response::Data(data)) if data.length > 0 => {}
+            CallOutcome::Answered(_) => self.finish(),
+            CallOutcome::Unanswered | CallOutcome::Unsent => self.request_probe(),
+        }
+        outcome
+    }
+
+    /// For a request that another has made needless. Its remaining bytes are not sent.
+    pub fn abort(self) {
+        if let Link::Open(lane) = self.link {
+            lane.abort();
+        }
+    }
+
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.began
+    }
+
+    /// How long the network has kept the request from its server, without a break. A server that is slow to read or to
+    /// answer does not count. Call it at every step.
+    pub fn held_up_for(&mut self, now: Instant) -> Duration {
+        let is_held_up = self.age(now) >= QUIET
+            && match &self.link {
+                Link::Opening(_) => true,
+                Link::Open(lane) => lane.waits_for_network(),
+            };
+        self.held_up_since = self.held_up_since.or(Some(now)).filter(|_| is_held_up);
+        self.held_up_since.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// Waits until one of the calls can go on, or is due to check its deadline and its server.
+pub fn wait_for_any<'c, 'a: 'c>(
+    calls: impl IntoIterator<Item = &'c Call<'a>>,
+    deadline: Deadline<'_>,
+) -> Result<(), Error> {
+    let (mut interests, mut tick) = (Vec::new(), MAX_TICK);
+    for call in calls {
+        deadline.check(format_args!("the storage server at {}", call.address))?;
+        interests.push(call.interest());
+        if !call.is_large {
+            tick = tick.min(TICK.max(call.began.elapsed() / 3));
+        }
+    }
+    wait(&mut interests, tick);
+    Ok(())
 }
 
 /// How a call ended. An `Unanswered` request may have taken effect; an `Unsent` one cannot have.

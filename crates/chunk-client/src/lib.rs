@@ -15,6 +15,7 @@ mod load;
 mod placement;
 mod read;
 mod relay;
+mod slow_links;
 mod table;
 mod write;
 
@@ -40,6 +41,7 @@ pub use relay::Relay;
 use crate::backlog::Backlog;
 use crate::liveness::Liveness;
 use crate::load::Load;
+use crate::slow_links::SlowLinks;
 use crate::table::Table;
 use crate::write::WritePermits;
 
@@ -54,6 +56,7 @@ struct Shared {
     liveness: Liveness,
     load: Mutex<Load>,
     backlog: Mutex<Backlog>,
+    slow_links: Mutex<SlowLinks>,
     recent: Mutex<read::Recent>,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
@@ -80,6 +83,7 @@ impl ChunkClient {
             lanes,
             load: Mutex::default(),
             backlog: Mutex::default(),
+            slow_links: Mutex::default(),
             recent: Mutex::default(),
             reads: AtomicUsize::new(0),
             coalesced_ranges: Mutex::default(),

@@ -15,9 +15,10 @@ use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
-use crate::call::{Call, CallOutcome, route};
+use crate::call::{Call, CallOutcome, route, wait_for_any};
 use crate::deadline::{Backoff, TICK};
 use crate::liveness::LivenessState;
+use crate::slow_links::HEDGE_AFTER;
 use crate::{Deadline, Error, Shared, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
@@ -137,11 +138,12 @@ impl Writing<'_> {
             }
             self.send(chain, head, entry.unwrap_or(head))?
         };
-        match call_outcome {
-            CallOutcome::Answered(Response::Written { version }) => return Ok(Some(version)),
-            CallOutcome::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
-            CallOutcome::Answered(_) | CallOutcome::Unanswered => self.in_doubt = true,
-            CallOutcome::Unsent => {}
+        if let CallOutcome::Answered(Response::Written { version }) = call_outcome {
+            return Ok(Some(version));
+        }
+        self.in_doubt |= leaves_in_doubt(&call_outcome);
+        if let CallOutcome::Answered(Response::Refused(refusal)) = call_outcome {
+            self.refused(refusal)?;
         }
         self.shared.counters.lock().write_retries += 1;
         Ok(None)
@@ -166,16 +168,27 @@ impl Writing<'_> {
         if std::mem::take(&mut self.head_was_busy) { pause } else { Duration::ZERO }
     }
 
-    /// The manager removes a head that is dead, but not one that only this client cannot reach. Another member
-    /// then passes the write on.
+    /// The manager removes a head that is dead, but not one that only this client cannot reach, or reaches over a slow
+    /// link. Another member then passes the write on.
     fn other_entry(&mut self, chain: &Chain, head: Member) -> Option<Member> {
         let now = Instant::now();
-        let state = |member: &Member| self.shared.liveness.state(member.address, now);
-        if now < self.next_other_entry || state(&head) != LivenessState::Down {
+        if self.shared.liveness.state(head.address, now) == LivenessState::Down {
+            if now < self.next_other_entry {
+                return None;
+            }
+            self.next_other_entry = now + OTHER_ENTRY_INTERVAL;
+        } else if !self.shared.slow_links.lock().is_slow(head.address, now) {
             return None;
         }
-        self.next_other_entry = now + OTHER_ENTRY_INTERVAL;
-        chain.members.iter().copied().find(|member| state(member) == LivenessState::Answering)
+        self.other_member(chain, head, now)
+    }
+
+    /// An answering member other than `taken`, if possible one whose link is not slow.
+    fn other_member(&self, chain: &Chain, taken: Member, now: Instant) -> Option<Member> {
+        let answers = |it: &Member| self.shared.liveness.state(it.address, now) == LivenessState::Answering;
+        let others = chain.members.iter().copied().filter(|member| *member != taken && answers(member));
+        // Chosen by chance, or a second slow link could be taken every time.
+        others.min_by_key(|it| (self.shared.slow_links.lock().is_slow(it.address, now), rand::random::<u8>()))
     }
 
     /// Whether the write must go through meta. That stops as soon as a member answers a probe.
@@ -201,15 +214,12 @@ impl Writing<'_> {
 
     fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<CallOutcome, Error> {
         let (write, payload) = (self.next_attempt(chain), self.change.payload);
-        let request =
-            Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
-
         let path: Vec<_> = chain.write_path().map(|member| member.target).collect();
         let servers: Vec<_> = chain.write_path().map(|member| member.address).collect();
         self.shared.load.lock().begin_write(&path);
         self.shared.backlog.lock().begin_write(&servers);
         let began = Instant::now();
-        let call_outcome = self.ask_head(head, entry, request, payload.bytes());
+        let call_outcome = self.send_and_hedge(chain, head, entry, write);
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         self.shared.backlog.lock().end_write(&servers);
         let mut load = self.shared.load.lock();
@@ -224,12 +234,69 @@ impl Writing<'_> {
         call_outcome
     }
 
+    /// If the network holds the write up, it is also sent through another member, and the head applies it once. Neither
+    /// call is given up before one has succeeded, because that would leave the write in doubt.
+    fn send_and_hedge(
+        &mut self,
+        chain: &Chain,
+        head: Member,
+        entry: Member,
+        write: Write,
+    ) -> Result<CallOutcome, Error> {
+        let (shared, payload) = (self.shared, self.change.payload);
+        let start = |entry: Member| {
+            let request =
+                Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
+            Call::start(shared, entry.address, request, payload.bytes()).ok()
+        };
+        let (mut first, mut hedge, mut is_hedged) = (start(entry), None::<Call>, false);
+        let (began, mut outcome) = (Instant::now(), CallOutcome::Unsent);
+        loop {
+            let is_wanted = || self.is_still_head(head, began);
+            let now = Instant::now();
+            let held_up = first.as_mut().map_or(Duration::ZERO, |call| call.held_up_for(now));
+            if held_up >= HEDGE_AFTER
+                && !is_hedged
+                && let Some(other) = self.other_member(chain, entry, now)
+                && shared.slow_links.lock().spend_hedge(entry.address, now)
+            {
+                (hedge, is_hedged) = (start(other), true);
+            }
+            let hedge_age = hedge.as_ref().map_or(Duration::ZERO, |call| call.age(now));
+            outcome = advance(&mut first, is_wanted).unwrap_or(outcome);
+            if matches!(outcome, CallOutcome::Answered(Response::Written { .. })) {
+                hedge.into_iter().for_each(Call::abort);
+                return Ok(outcome);
+            }
+            match advance(&mut hedge, is_wanted) {
+                Some(written @ CallOutcome::Answered(Response::Written { .. })) => {
+                    shared.slow_links.lock().record_overtaken(entry.address, held_up, hedge_age, now);
+                    first.into_iter().for_each(Call::abort);
+                    return Ok(written);
+                }
+                Some(failure) => self.in_doubt |= leaves_in_doubt(&failure),
+                None => {}
+            }
+            if first.is_none() && hedge.is_none() {
+                if entry != head && (leaves_in_doubt(&outcome) || matches!(outcome, CallOutcome::Unsent)) {
+                    shared.slow_links.lock().forget(head.address);
+                }
+                return Ok(outcome);
+            }
+            wait_for_any(first.iter().chain(&hedge), self.deadline)?;
+        }
+    }
+
     /// Checks with an empty read that the head is serving, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
         let read =
             Read { route, chunk, offset: 0, length: 0, cached_version: None, verify: false, is_hot: false };
-        Ok(match self.ask_head(head, head, Request::Read(read), &[])? {
+        let Ok(call) = Call::start(self.shared, head.address, Request::Read(read), &[]) else {
+            return Ok(false);
+        };
+        let began = Instant::now();
+        Ok(match call.complete(self.deadline, || self.is_still_head(head, began))? {
             CallOutcome::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                 self.shared.table.learn(*newer);
                 false
@@ -239,28 +306,15 @@ impl Writing<'_> {
         })
     }
 
-    /// Sends a request and waits for the answer. A head that stays the head in a new chain version continues the write,
+    /// Whether to go on waiting for an answer. A head that stays the head in a new chain version continues the write,
     /// so the wait is abandoned for a new head, or a chain that has become unreachable, but not for a new version
     /// alone.
-    fn ask_head(
-        &self,
-        head: Member,
-        entry: Member,
-        request: Request,
-        bytes: &[u8],
-    ) -> Result<CallOutcome, Error> {
-        let Ok(call) = Call::start(self.shared, entry.address, request, bytes) else {
-            return Ok(CallOutcome::Unsent);
-        };
-        let began = Instant::now();
-        let is_head = || {
-            if began.elapsed() >= REFRESH_TABLE_AFTER {
-                self.shared.table.refresh_soon();
-            }
-            let chain = self.shared.table.chain(self.change.chain);
-            chain.is_some_and(|now| now.head() == Some(head) && !self.is_relayed(&now))
-        };
-        call.complete(self.deadline, is_head)
+    fn is_still_head(&self, head: Member, began: Instant) -> bool {
+        if began.elapsed() >= REFRESH_TABLE_AFTER {
+            self.shared.table.refresh_soon();
+        }
+        let chain = self.shared.table.chain(self.change.chain);
+        chain.is_some_and(|now| now.head() == Some(head) && !self.is_relayed(&now))
     }
 
     /// Handles a refusal. Returns an error if it is final, and `Ok` if the write should be retried.
@@ -272,11 +326,8 @@ impl Writing<'_> {
             self.first_found_full = None;
         }
         match refusal {
-            Refusal::NewerChain(newer) => {
-                self.in_doubt = true;
-                self.shared.table.learn(*newer);
-            }
-            Refusal::Unavailable => self.in_doubt = true,
+            Refusal::NewerChain(newer) => self.shared.table.learn(*newer),
+            Refusal::Unavailable => {}
             Refusal::Busy => self.head_was_busy = true,
             Refusal::TooFewCopies if self.deadline.waits_for_copies => {}
             Refusal::Forgotten { .. } if self.in_doubt => return Err(Error::Indeterminate { chunk }),
@@ -300,6 +351,23 @@ impl Writing<'_> {
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
         space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < self.retry_when_full_for
+    }
+}
+
+/// Takes a call one step further. If that ends it, returns its outcome and leaves `None` in its place.
+fn advance(call: &mut Option<Call<'_>>, is_wanted: impl Fn() -> bool) -> Option<CallOutcome> {
+    let outcome = call.as_mut()?.try_complete(is_wanted)?;
+    Some(call.take()?.end(outcome))
+}
+
+/// Whether an attempt that has not succeeded may have taken effect, or may yet.
+fn leaves_in_doubt(failure: &CallOutcome) -> bool {
+    match failure {
+        CallOutcome::Answered(Response::Refused(refusal)) => {
+            matches!(refusal, Refusal::NewerChain(_) | Refusal::Unavailable)
+        }
+        CallOutcome::Answered(_) | CallOutcome::Unanswered => true,
+        CallOutcome::Unsent => false,
     }
 }
 

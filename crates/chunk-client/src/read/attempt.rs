@@ -48,6 +48,8 @@ pub struct Attempt<'a> {
     body: Option<Body>,
     /// Time spent blocked on the replica, as opposed to copying bytes.
     pub waited: Duration,
+    /// The value of `waited` when the answer began.
+    waited_for_body_from: Option<Duration>,
     pub ready: bool,
 }
 
@@ -59,11 +61,24 @@ impl<'a> Attempt<'a> {
         let mut call = Call::start(load_guard.shared, load_guard.member.address, request, &[])?;
         // The first call only sends. The response is received by a later call.
         call.try_response().inspect_err(|_| call.request_probe())?;
-        Ok(Self { load_guard, read, call, body: None, waited: Duration::ZERO, ready: false })
+        Ok(Self {
+            load_guard,
+            read,
+            call,
+            body: None,
+            waited: Duration::ZERO,
+            waited_for_body_from: None,
+            ready: false,
+        })
     }
 
     pub fn member(&self) -> Member {
         self.load_guard.member
+    }
+
+    /// How long the network has held up an answer that has begun to arrive.
+    pub fn held_up_for(&self) -> Duration {
+        self.waited_for_body_from.map_or(Duration::ZERO, |from| self.waited - from)
     }
 
     pub fn uses_destination(&self) -> bool {
@@ -82,7 +97,10 @@ impl<'a> Attempt<'a> {
         if self.body.is_none() {
             match self.call.try_response()? {
                 None => return Ok(None),
-                Some(Response::Data(data)) => self.body = Body::new(&self.read, data, is_free),
+                Some(Response::Data(data)) => {
+                    (self.body, self.waited_for_body_from) =
+                        (Body::new(&self.read, data, is_free), Some(self.waited))
+                }
                 Some(response) => return Ok(Some(self.without_bytes(response))),
             }
         }

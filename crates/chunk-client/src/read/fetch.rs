@@ -16,11 +16,12 @@ use super::{Outcome, Piece};
 use crate::call::route;
 use crate::deadline::{Backoff, TICK};
 use crate::liveness::{LivenessState, QUIET};
+use crate::slow_links::HEDGE_AFTER;
 use crate::{Error, Shared};
 
 /// An attempt that is this many hedge delays late, and has received nothing for `STALLED_AFTER`, is hedged even if the
 /// hedge budget is spent: its drive has stalled, although its server answers pings. An attempt that receives bytes
-/// slowly is only sharing a full link.
+/// slowly may only be sharing a full link, and is left to [`slow_links`](crate::slow_links).
 const STALLED_DELAYS: u32 = 4;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// After this many checksum mismatches, a replica that reports its copy intact but sends bad bytes counts as corrupt.
@@ -101,11 +102,11 @@ impl<'a, 'p> Fetch<'a, 'p> {
 
     fn end_attempt(&mut self, index: usize, result: AttemptOutcome) -> Result<Option<Outcome>, Error> {
         let attempt = self.attempts.remove(index);
-        let (member, read) = (attempt.member(), attempt.read);
+        let (member, read, waited) = (attempt.member(), attempt.read, attempt.waited);
         attempt.end(&result);
         match result {
             AttemptOutcome::Answered(outcome) => {
-                self.finish(index, outcome);
+                self.finish(index, waited, outcome);
                 return Ok(Some(outcome));
             }
             AttemptOutcome::Overloaded(readers) => {
@@ -147,8 +148,12 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
     }
 
-    fn finish(&mut self, older_attempts: usize, outcome: Outcome) {
-        self.attempts.drain(..older_attempts).for_each(Attempt::overtaken);
+    fn finish(&mut self, older_attempts: usize, took: Duration, outcome: Outcome) {
+        for attempt in self.attempts.drain(..older_attempts) {
+            let (server, held_up) = (attempt.member().address, attempt.held_up_for());
+            self.shared.slow_links.lock().record_overtaken(server, held_up, took, Instant::now());
+            attempt.overtaken();
+        }
         for &member in &self.suspected {
             self.shared.repairs.request(&self.shared.lanes, member.address, self.request(member));
         }
@@ -241,6 +246,10 @@ impl<'a, 'p> Fetch<'a, 'p> {
         waited >= delay * STALLED_DELAYS && self.attempts.iter().all(is_stalled)
             || waited >= delay
                 && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
+            || self.attempts.last().is_some_and(|newest| {
+                newest.held_up_for() >= HEDGE_AFTER
+                    && self.shared.slow_links.lock().spend_hedge(newest.member().address, now)
+            })
     }
 
     /// The best rated of the members that may be asked now. Silent ones are a last resort.
@@ -250,15 +259,16 @@ impl<'a, 'p> Fetch<'a, 'p> {
             .filter(|member| !self.failed.contains(member) && !is_asked(member))
             .map(|&member| (self.shared.liveness.state(member.address, now), member))
             .filter(|(state, _)| *state < LivenessState::Silent || self.attempts.is_empty())
-            .map(|(state, member)| ((state.max(self.best_rating(member)), state), member))
+            .map(|(state, member)| ((state.max(self.best_rating(member, now)), state), member))
             .collect();
         let best = rated.iter().map(|(rating, _)| *rating).min();
         rated.into_iter().filter(|(rating, _)| Some(*rating) == best).map(|(_, member)| member).collect()
     }
 
     /// A slow member, or one that has sent bad bytes, is rated no better than one that is being probed.
-    fn best_rating(&self, member: Member) -> LivenessState {
-        let is_slow = self.shared.table.view().slow.contains(&member.target);
+    fn best_rating(&self, member: Member, now: Instant) -> LivenessState {
+        let is_slow = self.shared.table.view().slow.contains(&member.target)
+            || self.shared.slow_links.lock().is_slow(member.address, now);
         if is_slow || self.suspected.contains(&member) {
             LivenessState::Probing
         } else {

@@ -108,6 +108,18 @@ impl Lane {
         self.transport.tcp_info().tcpi_bytes_acked
     }
 
+    /// Whether bytes that were sent are waiting for the network, as opposed to having arrived or waiting for the peer
+    /// to read.
+    pub fn waits_for_network(&self) -> bool {
+        let info = self.transport.tcp_info();
+        info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss
+    }
+
+    /// Closes the lane, and discards the bytes that the kernel would otherwise go on sending.
+    pub fn abort(self) {
+        let _ = rustix::net::sockopt::set_socket_linger(&self, Some(Duration::ZERO));
+    }
+
     /// The TCP segments that this end has sent since the last call.
     pub fn take_segments(&mut self) -> Segments {
         let info = self.transport.tcp_info();
