@@ -66,4 +66,4 @@ in every byte that reaches us, and in every lock that the kernel takes. Refusing
 extend a file, which is promised to work. So that append can still overwrite. A 32-bit caller has other numbers and layouts, which we do not read.
 So can an append that is let go, if it is its descriptor's first after plain writes, or takes over two seconds to reach us. The cure is one line in `fuse_write_flags`.
 
-`RWF_NOAPPEND` inside the file is truly asynchronous, so its caller may be gone. It is appended, which destroys nothing.
+`RWF_NOAPPEND` inside the file is truly asynchronous, so its caller may be gone. It was appended at first, and [is now refused once](bugs/noappend-write-is-appended.md).

@@ -92,6 +92,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
+| [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |

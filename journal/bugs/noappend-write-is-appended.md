@@ -5,13 +5,16 @@
 **How it showed.** An asynchronous or hidden write with `RWF_NOAPPEND`, on a descriptor with `O_APPEND`, succeeded, but its bytes were at
 the end of the file.
 
-**Cause.** FUSE omits the flag. The mount recognised only offsets below every size that the kernel may have had, and did not inspect
-asynchronous calls on such a descriptor.
+**Cause.** FUSE omits the flag, and the mount took every write on such a descriptor for an append unless it found the caller's request. An `io_submit` that has returned cannot be found.
 
-**Fix.** Control blocks and rings are inspected as for `RWF_APPEND`. If the call cannot be found, a write at any offset where no append can
-come fails with `EOPNOTSUPP`. What remains is a call that cannot be found, at a remembered size or over 8 MiB beyond one. Its request is
-identical to that of an `O_APPEND` write, so the only way to catch it is to refuse hidden appends to shared files, which are far more
-common.
+**Fix.** Control blocks and rings are inspected as for `RWF_APPEND`. If the request is not found, the mount looks for a sign of `RWF_NOAPPEND`: another request with that flag, or a thread that
+does not wait for the write. The kernel makes every write that extends a file synchronous (`fuse_direct_IO`), so an appender waits. With such a sign the write is ambiguous: it is refused once, and goes to its offset when it is repeated.
 
-**Test.** `an_asynchronous_call_that_asks_not_to_append_is_not_appended` in `crates/catena/tests/mount/stale_size.rs`, and for what remains
-`test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` and the test after it, for `io_submit`, in `testing/regressions/test_inspected_callers.py`.
+What remains is a call that cannot be found and gives no sign, at a remembered size or over 8 MiB beyond one. That is the call of a hidden or 32-bit process, or one that extends the file from an io_uring entry that has been reused.
+On Linux 7.3 its request equals that of an `O_APPEND` write in every field. The only way to catch it is to refuse such callers' appends to shared files, which are far more common.
+
+**Cost.** An asynchronous `O_APPEND` write can give `EINTR`, if a `stat` raises the remembered size between two steps of its submission. That did not happen in 36,000 appends, beside another host's appends and two processes that called `stat` in a loop.
+An append that does not pass the largest remembered size of a shared file, as after a truncate, has its bytes compared with the caller's.
+
+**Test.** `an_asynchronous_call_that_asks_not_to_append_is_not_appended` in `crates/catena/tests/mount/stale_size.rs`, and `test_an_asynchronous_write_at_an_old_end_goes_there_or_fails` in
+`testing/regressions/test_inspected_callers.py`. For what remains, `test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` there.

@@ -119,13 +119,35 @@ def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
     expect(found == (b"headXheirs" if outcome == 1 else b"headtheirs"), f"{outcome!r} left {found}")
 
 
-@known_issue("noappend-write-is-appended", sometimes=True)  # Before Linux 6.9 the kernel refuses the flag.
-def test_an_asynchronous_noappend_write_at_an_old_end_goes_there_or_fails(lab):
+@pytest.mark.parametrize(
+    ("is_noappend", "next_call"),
+    [(True, "wait"), (True, "exit"), (True, "append"), (True, "longer append"), (False, "longer append")],
+)
+def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappend, next_call):
     lab.up()
     here, there = lab.paths("file")
-    appender = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    mode, flags = (os.O_APPEND, RWF_NOAPPEND) if is_noappend else (0, 0)
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | mode)
     write_file(there, b"theirs", 0)
-    os.fstat(appender)
-    outcome = attempt(lambda: AsyncIo.write(appender, b"X", 0, RWF_NOAPPEND).wait())
+    os.fstat(descriptor)
+    record = {"append": b"1", "longer append": b"123"}.get(next_call, b"")
+    if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, flags), OSError):
+        return  # Before Linux 6.9 the kernel refuses the flag.
+
+    def submit():
+        write = AsyncIo.write(descriptor, b"X", 0, flags)
+        if record:
+            os.pwritev(descriptor, [record], 0, os.RWF_APPEND)
+        return write if next_call == "exit" else write.wait()
+
+    # The caller has gone on to its next call before the mount can look at it.
+    lab.signal(signal.SIGSTOP, "mount-0")
+    submitted = []
+    caller = in_thread(lambda: submitted.append(submit())).settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    outcome = caller.outcome() or (attempt(submitted[0].wait) if next_call == "exit" else submitted[0])
     found = read_file(there)
-    expect(found == (b"Xheirs" if outcome == 1 else b"theirs"), f"{outcome!r} left {found}")
+    expect(found == (b"Xheirs" if outcome == 1 else b"theirs") + record, f"{outcome!r} left {found}")
+    if outcome != 1:
+        outcome = attempt(lambda: AsyncIo.write(descriptor, b"X", 0, flags).wait())
+        expect(read_file(there) == b"Xheirs" + record, f"the repeated write gives {outcome!r}")

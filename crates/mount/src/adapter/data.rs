@@ -212,9 +212,10 @@ impl Adapter {
                 }
             };
             let write_options = WriteOptions { accepted: Some(&accepted), zero_copy, ends_with_sync };
+            let may_go_on = u64::from(request.size) >= self.device.min_part_bytes();
             _long_append = self.write_or_refuse(
                 node,
-                Received { header, request, bytes },
+                Received { header, request, bytes, may_go_on },
                 write_options,
                 &is_ambiguous,
             )?;
@@ -240,10 +241,10 @@ impl Adapter {
         write_options: WriteOptions,
         is_ambiguous: &Cell<bool>,
     ) -> Result<Option<Arc<()>>> {
-        let Received { header, request, bytes } = write;
+        let Received { header, request, bytes, may_go_on } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
-        let (mut expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
+        let (expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
         let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
         let mut long_append = None;
         if write.has_o_append() {
@@ -252,23 +253,22 @@ impl Adapter {
             if expected_size.is_none() && found.is_none() {
                 return Err(Errno::OPNOTSUPP);
             }
-            expected_size = Some(offset);
-            if u64::from(request.size) >= self.device.min_part_bytes()
-                && !caller::is_in_other_namespace(header.pid)
-            {
+            if may_go_on && !caller::is_in_other_namespace(header.pid) {
                 let call_bytes = || write.longer_append(&self.inspections);
                 long_append = self.client.keep_append_whole(handle, header.pid, call_bytes).errno()?;
             }
         }
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {
-            Some(write_kind) => write_kind,
             None if write.has_o_append() => WriteKind::Append,
-            None => {
+            Some(WriteKind::Unknown) if expected_size.is_none() => WriteKind::Offset,
+            None | Some(WriteKind::Unknown) => {
                 is_ambiguous.set(true);
                 self.files.recognise_write(node, *id, expected_size == Some(offset))
             }
+            Some(write_kind) => write_kind,
         });
+        let expected_size = if write.has_o_append() { Some(offset) } else { expected_size };
         let kernel_offset = KernelOffset { offset, expected_size, write_kind: &|| *write_kind };
         let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
         if is_ambiguous.get() {

@@ -12,6 +12,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use catena_client::Owners;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
@@ -85,6 +87,16 @@ pub fn is_in_other_namespace(thread: u32) -> bool {
     thread == 0
 }
 
+/// Whether the thread has exited. A hidden thread has not.
+pub fn is_gone(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
+}
+
+/// Whether the thread waits in a way that no ordinary signal ends, as it does for an asynchronous write that extends a file.
+pub fn is_blocked(thread: u32) -> bool {
+    ThreadState::of(&directory(thread)) == ThreadState::Blocked
+}
+
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that never gets the processor is given up on.
 pub fn await_progress(thread: u32) {
@@ -115,6 +127,8 @@ pub enum SystemCall {
         list_address: u64,
         count: u64,
     },
+    /// It waits for the writes that have been submitted.
+    IoDestroy,
     Truncate {
         descriptor: u32,
     },
@@ -215,6 +229,7 @@ fn parse_call(line: &str) -> Option<SystemCall> {
             write(descriptor, Source::Vector { address, count }, offset, flags)
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
+        (libc::SYS_io_destroy, _) => SystemCall::IoDestroy,
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
         (libc::SYS_renameat2, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(target_arch = "x86_64")]

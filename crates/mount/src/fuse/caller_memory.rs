@@ -147,6 +147,13 @@ impl CallerMemory {
         (!rings.is_empty()).then_some(writes)
     }
 
+    /// Whether the process has mapped a ring, of io_uring or of `io_setup`, or is exiting and has no mappings left.
+    pub fn may_have_asynchronous_writes(&self) -> bool {
+        let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).unwrap_or_default();
+        let is_ring = |line: &str| line.ends_with("/[aio] (deleted)") || ring_in(line).is_some();
+        maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_ring)
+    }
+
     pub fn is_to(&self, write: &CallerWrite, inode: u64) -> bool {
         write
             .descriptor
