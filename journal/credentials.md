@@ -47,5 +47,5 @@ beginning. For that second the server accepted each connection and dropped it a 
 | Passwords | A second secret, and tokens that expire in the middle of a leader's renewals |
 | **An authority of its own, and the certificate's name as the user** | Chosen. `catena` may touch one prefix, and only `member` may speak Raft |
 
-Clients can be [limited and revoked](limited-credentials.md). A server's credentials end only by replacing the authority. That was tried on a running cluster: every file at once, then a rolling
+Clients can be [limited and revoked](limited-credentials.md), and servers [revoked](bugs/server-credentials-could-not-be-revoked.md). Replacing the authority was tried on a running cluster: every file at once, then a rolling
 restart. No call failed, and the longest took 1.2 s.

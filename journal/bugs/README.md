@@ -128,6 +128,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
+| [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
 | [A user could keep `catena remount` from the supervisor](user-keeps-remount-from-the-supervisor.md) | security |

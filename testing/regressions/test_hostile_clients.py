@@ -235,3 +235,22 @@ def test_a_volumes_quota_limits_the_chunks_that_its_writer_can_store(lab):
             return
         time.sleep(0.25)
     expect(False, "the volume's writer has stored 128 MiB, and its quota is 8 MiB")
+
+
+def test_revoked_server_credentials_are_refused_and_the_cluster_goes_on(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"before")
+    stolen = lab.scratch / "stolen.pem"
+    stolen.write_bytes((lab.directory / "credentials" / "server.pem").read_bytes())
+
+    def is_served(node, service):
+        return isinstance(attempt(Connection, lab.flag(node, "--listen"), stolen, service), Connection)
+
+    nodes = [("meta-0", "meta"), ("manager-0", "manager"), ("storage-0", None)]
+    assert all(is_served(*node) for node in nodes)
+    revoke(lab, stolen)
+    expect(eventually(lambda: not any(is_served(*node) for node in nodes)), "the revoked file is still served")
+    data = os.urandom(2 * CHUNK)
+    expect(attempt(write_file, here, data) is None, "a write fails after the revocation")
+    expect(attempt(read_file, there) == data, "a read fails after the revocation")

@@ -42,7 +42,7 @@ pub enum Command {
         #[arg(long, value_name = "N,...", requires = "out")]
         write: Option<Volumes>,
     },
-    /// Revoke clients' or admins' credentials. Writes a new DIR/server.pem, which every server must be given
+    /// Revoke credentials. Writes a new DIR/server.pem, which every server must be given
     Revoke {
         #[command(flatten)]
         terms: Terms,
@@ -112,11 +112,18 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { terms, ids } => {
             let mut authority = Authority::open(&terms.directory)?;
+            let last_issued = Claims::in_file(&Role::Server.file_in(&terms.directory));
             authority.revoke(&terms.directory, &ids)?;
             issue(&authority, &terms, &[Role::Server], Scope::UNLIMITED, None)?;
             eprintln!(
                 "Install that file on every server. Each refuses the revoked credentials from then on."
             );
+            if last_issued.is_ok_and(|claims| ids.contains(&claims.id)) {
+                eprintln!(
+                    "You have revoked the previous server.pem. Servers that have the new one refuse those that \
+                     do not, so install it on all of them at once. Then renew the clients' and admins' credentials."
+                );
+            }
             Ok(())
         }
         Command::Etcd { terms, members } => issue_for_etcd(&terms, &members),

@@ -114,8 +114,15 @@ pub(crate) async fn dial(
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
         send(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, purpose }).await?;
         let Acceptance { protocol_version, terms } = receive(&mut stream).await?;
+        let peer = identify(&stream, address, protocol_version)?;
+        if !credentials.accepts(&peer) {
+            let id = peer.id;
+            return Err(malformed(format!(
+                "its credentials ({id}) have been revoked; give it the new server.pem"
+            )));
+        }
         let Terms { encrypted, extra_ips } = terms.map_err(malformed)?;
-        Ok(Established { peer: identify(&stream, address, protocol_version)?, stream, encrypted, extra_ips })
+        Ok(Established { peer, stream, encrypted, extra_ips })
     };
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await

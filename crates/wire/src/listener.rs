@@ -21,14 +21,12 @@ use crate::control::Dispatcher;
 use crate::handshake::{self, Accepted, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered};
 use crate::lane::LaneServer;
 use crate::shares::ClientConnections;
-use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
+use crate::{Endpoint, Handler, Lane, LaneHandler, Role, Service, runtime};
 
 const BACKLOG: i32 = 4096;
 const MAX_HANDSHAKES: usize = 512;
 /// A handshake is not closed to make room before this time, so that a burst of connections makes progress.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
-/// How long a control connection may outlast the revocation of its credentials.
-const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bound port that is not served yet.
 pub struct Listener {
@@ -84,7 +82,7 @@ impl Listener {
     /// that clients cannot occupy the threads that their own writes need further down a chain. Limited credentials
     /// have a third such pool.
     pub fn with_lanes(self, handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
-        Ok(Self { lanes: Some(LaneServer::start(handler, &self.endpoint.credentials, max_threads)?), ..self })
+        Ok(Self { lanes: Some(LaneServer::start(handler, max_threads)?), ..self })
     }
 
     /// Starts serving in the background: on the current tokio runtime, or outside one on [`runtime`].
@@ -143,33 +141,23 @@ async fn run<S: Service, H: Handler<S>>(
                 (Ok(Some(Accepted::Control(Established { stream, peer, .. }, counted))), _) => {
                     let (serve, credentials) = (dispatcher.clone().serve(stream, peer), credentials.clone());
                     connections.spawn(async move {
-                        while_accepted(credentials, peer, serve).await;
+                        tokio::select! {
+                            biased;
+                            () = credentials.until_refused(&peer) => {}
+                            () = serve => {}
+                        }
                         drop(counted);
                     });
                 }
                 (Ok(Some(Accepted::Lane(established))), Some(lanes)) => {
                     let peer = established.peer;
-                    if let Err(error) = Lane::new(established).and_then(|lane| lanes.add(lane)) {
+                    if let Err(error) = Lane::new(established, credentials.clone()).and_then(|lane| lanes.add(lane)) {
                         tracing::warn!(peer = %peer.address, %error, "cannot serve a lane");
                     }
                 }
                 _ => {}
             },
             Some(_) = connections.join_next() => {}
-        }
-    }
-}
-
-async fn while_accepted(credentials: Credentials, peer: Peer, serve: impl Future<Output = ()>) {
-    let mut serve = std::pin::pin!(serve);
-    while credentials.accepts(&peer) {
-        let check_interval = if peer.role == Role::Server {
-            Duration::MAX
-        } else {
-            peer.expiry.left().min(REVOCATION_CHECK_INTERVAL)
-        };
-        if timeout(check_interval, &mut serve).await.is_ok() {
-            return;
         }
     }
 }

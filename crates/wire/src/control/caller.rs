@@ -308,8 +308,13 @@ impl Connection {
             Ok(established) => {
                 self.protocol_version.store(established.peer.protocol_version, Relaxed);
                 self.status.send_replace(Status::Open);
-                let reason =
-                    self.exchange_frames(established.stream, outbox_writer, &endpoint, service).await;
+                let exchange = self.exchange_frames(established.stream, outbox_writer, &endpoint, service);
+                let reason = tokio::select! {
+                    reason = exchange => reason,
+                    () = endpoint.credentials.until_refused(&established.peer) => {
+                        "its credentials have been revoked".into()
+                    }
+                };
                 Error::Lost { address: self.address, reason }
             }
             Err(error) => error,

@@ -82,7 +82,7 @@ impl Authority {
         write_secret(path, &self.credentials(Role::Client, scope, expiry))
     }
 
-    /// Adds credentials to the list of revocations. A server refuses them only once its own file has been issued again.
+    /// Adds credentials to the list of revocations. A node refuses them only once its own file has been issued again.
     pub fn revoke(&mut self, directory: &Path, ids: &[CredentialsId]) -> Result<()> {
         self.revoked.extend(ids);
         write_secret(&directory.join(REVOKED_FILE), &self.revocations())
@@ -110,8 +110,7 @@ impl Authority {
         let uris = scope.uris().into_iter().map(|uri| rcgen::SanType::URI(uri.try_into().expect("ASCII")));
         params.subject_alt_names.extend(uris);
         // They come first, so that a file that was truncated cannot be loaded without them.
-        let revocations = if role == Role::Server { self.revocations() } else { String::new() };
-        revocations + &self.file_for(params)
+        self.revocations() + &self.file_for(params)
     }
 
     pub(super) fn file_for(&self, mut params: CertificateParams) -> String {

@@ -4,7 +4,7 @@
 //! the authority's certificate, the holder's, and the holder's key. A process watches its file, and opens new
 //! connections with what it holds now, as long as that is for the same role, scope and cluster.
 //!
-//! A server's file begins with a line for each client or admin that has been revoked. So a revocation travels as a
+//! A file begins with a line for each ID that had been revoked when it was issued. So a revocation travels as a
 //! renewal does, and depends on no leader.
 
 mod authority;
@@ -17,6 +17,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, fs, io};
 
 use catena_types::ClusterId;
@@ -34,6 +35,8 @@ pub use self::scope::{Scope, Volumes};
 use crate::Peer;
 
 const REVOKED: &str = "revoked ";
+/// How long a connection may outlast the revocation of its peer's credentials.
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What to do about credentials that expire.
 pub const RENEW: &str =
@@ -135,11 +138,19 @@ impl Credentials {
         self.claims().role
     }
 
-    /// Whether a peer may keep its connection. A client or an admin may not once its credentials have expired or been
-    /// revoked. A server may: servers that have renewed still use their old connections, and must not all lose them at
+    /// Whether a peer may keep its connection. It may not once its credentials have been revoked or, unless it is a
+    /// server, have expired: servers that have renewed still use their old connections, and must not all lose them at
     /// once.
     pub(crate) fn accepts(&self, peer: &Peer) -> bool {
-        peer.role == Role::Server || !(peer.expiry.has_passed() || self.0.read().revoked.contains(&peer.id))
+        (peer.role == Role::Server || !peer.expiry.has_passed()) && !self.0.read().revoked.contains(&peer.id)
+    }
+
+    /// Returns once the peer may no longer keep its connection.
+    pub(crate) async fn until_refused(&self, peer: &Peer) {
+        while self.accepts(peer) {
+            let left = Some(peer.expiry.left()).filter(|_| peer.role != Role::Server);
+            tokio::time::sleep(left.map_or(CHECK_INTERVAL, |left| left.min(CHECK_INTERVAL))).await;
+        }
     }
 
     pub(crate) fn keys(&self) -> Arc<Keys> {
@@ -193,7 +204,7 @@ impl Keys {
         let provider = Arc::new(provider());
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let last_second = std::time::Duration::from_secs(claims.expiry.0.unix_timestamp().try_into()?);
+        let last_second = Duration::from_secs(claims.expiry.0.unix_timestamp().try_into()?);
         verifier.verify_client_cert(&own, &[], UnixTime::since_unix_epoch(last_second))?;
 
         let mut dialing = ClientConfig::builder_with_provider(provider.clone())

@@ -36,8 +36,6 @@ use crate::{Credentials, Error, Peer};
 /// The largest encoded header that a lane sends or accepts.
 pub const MAX_HEADER_BYTES: usize = 4 << 20;
 const LENGTH_BYTES: usize = 4;
-/// How long a waiting lane may outlast the revocation of its peer's credentials.
-const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a server discards the bytes that follow a header which it does not support.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -49,8 +47,8 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Lane {
     transport: Transport,
     peer: Box<Peer>,
-    /// On a lane that is being served: the server's own credentials, which list those that are revoked.
-    served_by: Option<Credentials>,
+    /// This end's own credentials, which list those that are revoked.
+    credentials: Credentials,
     deadline: Instant,
     /// Encoded headers that have not been sent yet.
     queued: Vec<u8>,
@@ -61,14 +59,14 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub(crate) fn new(established: Established) -> io::Result<Self> {
+    pub(crate) fn new(established: Established, credentials: Credentials) -> io::Result<Self> {
         let peer = Box::new(established.peer);
         let transport = Transport::new(established)?;
         let arriving = vec![0; LENGTH_BYTES];
         Ok(Self {
             transport,
             peer,
-            served_by: None,
+            credentials,
             deadline: Instant::now(),
             queued: Vec::new(),
             arriving,
@@ -82,14 +80,12 @@ impl Lane {
         *self.peer
     }
 
-    /// Fails if the lane is being served and the peer's credentials have expired or been revoked. Every wait
+    /// Fails if the peer's credentials have been revoked, or are not a server's and have expired. Every wait
     /// checks this too, so that a peer cannot stay by keeping a request unfinished.
     pub fn check_credentials(&self) -> io::Result<()> {
-        match &self.served_by {
-            Some(server) if !server.accepts(&self.peer) => {
-                Err(io::Error::other("its credentials have expired, or have been revoked"))
-            }
-            _ => Ok(()),
+        match self.credentials.accepts(&self.peer) {
+            true => Ok(()),
+            false => Err(io::Error::other("its credentials have expired, or have been revoked")),
         }
     }
 
@@ -305,7 +301,7 @@ impl Lane {
 
     fn wait(&self, event: PollFlags) -> io::Result<()> {
         let left = self.deadline.saturating_duration_since(Instant::now());
-        let is_ready = ready_within(self.as_fd(), event, left.min(CREDENTIALS_CHECK_INTERVAL));
+        let is_ready = ready_within(self.as_fd(), event, left.min(crate::credentials::CHECK_INTERVAL));
         if is_ready || Instant::now() < self.deadline {
             return self.check_credentials();
         }

@@ -73,7 +73,7 @@ impl LanePool {
         loop {
             let (_, mut lane) = self.0.servers.lock().get_mut(&address)?.idle.pop_back()?;
             // A server sends nothing unasked, so there is something to read only if it closed the lane.
-            if !lane.readable_within(Duration::ZERO) {
+            if !lane.readable_within(Duration::ZERO) && lane.check_credentials().is_ok() {
                 return Some(lane);
             }
         }
@@ -120,9 +120,10 @@ impl LanePool {
         };
         wanted.upgrade()?;
         let established = self.dial_any_interface(address).await;
+        let credentials = self.0.endpoint.credentials.clone();
         Some(
             established
-                .and_then(|established| Lane::new(established).map_err(|error| unreachable(address, error))),
+                .and_then(|it| Lane::new(it, credentials).map_err(|error| unreachable(address, error))),
         )
     }
 

@@ -24,7 +24,7 @@ use rustix::event::{EventfdFlags, Timespec, eventfd};
 use super::Lane;
 use crate::encoding::DecodeError;
 use crate::shares::{Shares, max_descriptors};
-use crate::{Credentials, CredentialsId, Role};
+use crate::{CredentialsId, Role};
 
 /// How long a thread waits for a lane's next request before it parks the lane.
 const LINGER: Duration = Duration::from_millis(20);
@@ -48,12 +48,8 @@ pub struct LaneServer {
 }
 
 impl LaneServer {
-    pub fn start(
-        handler: Arc<dyn LaneHandler>,
-        credentials: &Credentials,
-        max_threads: usize,
-    ) -> io::Result<Self> {
-        let start = |divisor| LaneThreads::new(handler.clone(), credentials.clone(), max_threads, divisor);
+    pub fn start(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
+        let start = |divisor| LaneThreads::new(handler.clone(), max_threads, divisor);
         Ok(Self { for_servers: start(8)?, for_limited: start(8)?, for_others: start(2)? })
     }
 
@@ -80,7 +76,6 @@ impl Drop for LaneServer {
 /// The threads that serve one class of peer, and the lanes that are parked for them.
 struct LaneThreads {
     handler: Arc<dyn LaneHandler>,
-    credentials: Credentials,
     max_threads: usize,
     /// The parked lanes may take the process's descriptors divided by this.
     descriptors_divisor: usize,
@@ -148,21 +143,12 @@ impl State {
 impl LaneThreads {
     fn new(
         handler: Arc<dyn LaneHandler>,
-        credentials: Credentials,
         max_threads: usize,
         descriptors_divisor: usize,
     ) -> io::Result<Arc<Self>> {
         let (epoll, stop) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
-        Ok(Arc::new(Self {
-            handler,
-            credentials,
-            max_threads,
-            descriptors_divisor,
-            epoll,
-            stop,
-            state: Mutex::default(),
-        }))
+        Ok(Arc::new(Self { handler, max_threads, descriptors_divisor, epoll, stop, state: Mutex::default() }))
     }
 
     fn stop(&self) {
@@ -240,7 +226,6 @@ impl LaneThreads {
     }
 
     fn serve(&self, mut lane: Lane) -> io::Result<()> {
-        lane.served_by.get_or_insert_with(|| self.credentials.clone());
         loop {
             lane.check_credentials()?;
             lane.set_deadline(Instant::now() + REQUEST_TIMEOUT);

@@ -4,6 +4,7 @@ mod calls;
 mod evolution;
 mod hostile;
 mod lanes;
+mod revocation;
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
