@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [One volume's writer can fill every drive, and a server's credentials cannot be revoked](limited-clients-and-containers-are-trusted-too-far.md) | security |
-| [A hostile writer can have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
 | [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
@@ -135,6 +134,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
 | [A write left the set-ID bits that another host had set](write-leaves-set-id-bits-from-another-host.md) | security |
 | [A write undid another host's `chmod`](write-undid-another-hosts-chmod.md) | security |
+| [A hostile writer could have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
 | [The process aborted when it could not start a thread](abort-when-no-thread-starts.md) | hang or crash |
 | [Another cluster's manager took the store's term](another-clusters-manager-took-the-term.md) | hang or crash |
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |

@@ -1,14 +1,18 @@
-# A hostile writer can have its volume's store refused as an old copy
+# A hostile writer could have its volume's store refused as an old copy
 
-**Status:** open. **Kind:** security. **Area:** security.
+**Status:** fixed. **Kind:** security. **Area:** security.
 
 **How it showed.** A client that may write a volume joined with a made-up position in its log. The leader marked the store as an old copy and stopped.
-The mark outlasts the client's revocation. The way back is `catena backup --from-store` and a restore, which fails every open writer.
-A client that may only read cannot do this, and no other volume is affected.
+The mark outlasted the client's revocation. The way back was `catena backup --from-store` and a restore, which fails every open writer.
 
-**Cause.** [Running clients are witnesses](old-copy-of-etcd-was-served.md) against an old copy of etcd, and meta cannot check what they say.
+**Cause.** [Running clients are witnesses](old-copy-of-etcd-was-served.md) against an old copy of etcd, and meta could not check what they said.
 
-**Fix.** Not attempted. Leaders could sign positions with a key in the store. But a copy from before the key was made would then dismiss honest witnesses,
-and lose data silently. A writer can already delete all of the volume's files, so we kept the protection against lost data.
+**Fix.** A leader signs each position with the key of its `server.pem`, and a client's join carries the signature. A leader marks its store only if
+the signer's certificate is a server's, from the cluster's authority. Any other client that claims a later position merely gets no session.
+A key in the store would not do, because a copy from before the key was made would dismiss honest witnesses. Clients that may only read now count as witnesses too.
+
+**Cost.** One signature for each commit, and about 450 bytes more in each of meta's replies. If the authority is replaced while the store goes back,
+the witnesses wait but cannot stop the volume. A signature still counts after its signer has been revoked, so that a revocation dismisses no witness.
 
 **Test.** `a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes` in `crates/catena/tests/files/scopes.rs`.
+`testing/regressions/test_old_stores.py` shows that honest witnesses are still believed.

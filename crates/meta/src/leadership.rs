@@ -13,7 +13,7 @@ use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
 use catena_wire::upgrade::LevelFollower;
-use catena_wire::{Handler, Peer, encoding};
+use catena_wire::{Credentials, Handler, Peer, encoding};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,7 +24,7 @@ use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
 use crate::term::Term;
 use crate::volume::Settings;
-use crate::witnesses::Witnesses;
+use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,13 +44,20 @@ pub struct Leadership {
     term: watch::Sender<Option<Arc<Term>>>,
     /// Where this server's last term ended. It is a witness too.
     last_position: Mutex<Option<LogPosition>>,
+    signer: PositionSigner,
     was_answered: AtomicBool,
     relay: Relay,
     metrics: Metrics,
 }
 
 impl Leadership {
-    pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
+    pub fn new(
+        address: SocketAddr,
+        credentials: Credentials,
+        role: Role,
+        chunks: ChunkClient,
+        settings: Settings,
+    ) -> Self {
         let (term, relay) = (watch::Sender::new(None), Relay::new(settings.volume));
         Self {
             address,
@@ -59,6 +66,7 @@ impl Leadership {
             settings,
             term,
             last_position: Mutex::default(),
+            signer: PositionSigner::new(credentials),
             was_answered: AtomicBool::new(false),
             relay,
             metrics: Metrics::default(),
@@ -262,9 +270,9 @@ impl Handler<Meta> for Leadership {
         }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
         let (request, is_witness) = match request {
-            Request::JoinAsWitness { seen: Some(seen), .. } if term.witnesses.is_lacking(seen) => {
-                // A client that may not change the volume may not stop it either. It only gets no session.
-                if peer.scope.may_write(self.settings.volume) {
+            Request::JoinAsWitness { seen: Some(seen), signature, .. } if term.witnesses.is_lacking(seen) => {
+                // A client that cannot prove what it has seen only gets no session.
+                if signature.is_some_and(|signature| self.signer.is_genuine(seen, &signature)) {
                     term.contradict();
                 }
                 return Err(Error::NotLeader);
@@ -290,7 +298,8 @@ impl Handler<Meta> for Leadership {
         self.metrics.answered(&response);
         match response {
             Ok(reply) if is_witness => {
-                Ok(Reply::Positioned { position: term.position(), reply: encoding::encode(&reply).into() })
+                let (position, reply) = (term.position(), encoding::encode(&reply).into());
+                Ok(Reply::Positioned { position, reply, signature: self.signer.sign(position) })
             }
             response => response,
         }

@@ -107,9 +107,10 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let listener = Listener::bind(&endpoint, config.listen)?;
         let reporter = Reporter::Meta(listener.address(), config.volume.into());
         let chunks = ChunkClient::reporting_as(reporter, &endpoint, &config.managers);
+        let (credentials, role) = (endpoint.credentials.clone(), role(&store, settings.volume));
         let leadership =
-            Arc::new(Leadership::new(listener.address(), role(&store, settings.volume), chunks, settings));
-        let (measured, credentials) = (leadership.clone(), endpoint.credentials.clone());
+            Arc::new(Leadership::new(listener.address(), credentials.clone(), role, chunks, settings));
+        let measured = leadership.clone();
         let identity = Identity { role: "meta", credentials, etcd_certificate: config.store.certificate() };
         config.monitor.serve(identity, move |encoder| measured.measure(encoder))?;
         serve(listener, leadership).await

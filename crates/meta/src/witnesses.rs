@@ -7,6 +7,7 @@
 //! Invariants:
 //! - A term is in the stored [`History`] before any reply names it.
 //! - A store that a witness has shown to be an old copy is marked, so that no later leader serves from it.
+//! - A client is a witness only of a position that a server has signed, so it cannot stop a volume by making one up.
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use anyhow::Context;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::heartbeat::Lineage;
 use catena_wire::meta::LogPosition;
+use catena_wire::{Credentials, Signature};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const HISTORY_KEY: &[u8] = b"history";
@@ -74,6 +77,36 @@ impl Witnesses {
         seen.lineage.lineage_id == self.lineage_id
             && terms.get(next_term).is_some_and(|&(_, began_at)| began_at < seen.lineage.revision)
     }
+}
+
+/// Signs positions with the server's credentials. A key in the store would not do, since an old copy may lack it.
+pub struct PositionSigner {
+    credentials: Credentials,
+    /// Most replies have the same position as the one before.
+    last: Mutex<Option<(LogPosition, Signature)>>,
+}
+
+impl PositionSigner {
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, last: Mutex::default() }
+    }
+
+    pub fn sign(&self, position: LogPosition) -> Option<Signature> {
+        let mut last = self.last.lock();
+        if last.as_ref().is_none_or(|(signed, _)| *signed != position) {
+            *last = self.credentials.sign(&statement(position)).map(|signature| (position, signature));
+        }
+        last.as_ref().map(|(_, signature)| signature.clone())
+    }
+
+    pub fn is_genuine(&self, position: LogPosition, signature: &Signature) -> bool {
+        self.credentials.is_signed_by_a_server(&statement(position), signature)
+    }
+}
+
+/// Other releases check signatures of these bytes.
+fn statement(LogPosition { lineage, term_id }: LogPosition) -> Vec<u8> {
+    format!("log {} reached {} in term {term_id}", lineage.lineage_id, lineage.revision).into()
 }
 
 #[cfg(test)]

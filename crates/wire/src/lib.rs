@@ -45,7 +45,7 @@ pub use control::{
 };
 pub use credentials::{
     Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry,
-    ExpiryWarner, RENEW, Role, Scope, Volumes,
+    ExpiryWarner, RENEW, Role, Scope, Signature, Volumes,
 };
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;

@@ -457,11 +457,16 @@ fn survives_a_false_witness(raw: &Raw, volume: VolumeId) -> bool {
         predecessors: Vec::new(),
         newest_level: catena_types::FormatLevel::NEWEST,
     };
-    let honest = session.ask(meta::Request::JoinAsWitness { join: join.clone(), seen: None });
-    let Ok(Reply::Positioned { mut position, .. }) = honest else { panic!("{honest:?}") };
+    let honest =
+        session.ask(meta::Request::JoinAsWitness { join: join.clone(), seen: None, signature: None });
+    let Ok(Reply::Positioned { mut position, signature, .. }) = honest else { panic!("{honest:?}") };
     (position.term_id, position.lineage.revision) = (!position.term_id, u64::MAX);
-    let _ =
-        session.caller.call_blocking(&meta::Request::JoinAsWitness { join, seen: Some(position) }, TIMEOUT);
+    let statement =
+        format!("log {} reached {} in term {}", position.lineage.lineage_id, u64::MAX, position.term_id);
+    for signature in [None, signature, raw.endpoint.credentials.sign(statement.as_bytes())] {
+        let request = meta::Request::JoinAsWitness { join: join.clone(), seen: Some(position), signature };
+        let _ = session.caller.call_blocking(&request, TIMEOUT);
+    }
     matches!(session.caller.call_blocking(&meta::Request::Usage, TIMEOUT), Ok(Ok(_)))
 }
 
@@ -471,9 +476,7 @@ fn a_reader_cannot_stop_a_volume_by_claiming_to_have_seen_later_changes() {
     assert!(survives_a_false_witness(&site.raw(&["--read=1"]), VolumeId(1)));
 }
 
-// Known issue: writer-can-have-its-volumes-store-refused
 #[test]
-#[should_panic(expected = "the volume has stopped")]
 fn a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes() {
     let site = Site::up();
     assert!(survives_a_false_witness(&site.raw(&["--write=1"]), VolumeId(1)), "the volume has stopped");

@@ -222,8 +222,8 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     }
 
     fn send_join(&self, join: Join) -> meta::Response {
-        let seen = *self.session.seen.lock();
-        let request = Request::JoinAsWitness { join, seen };
+        let (seen, signature) = self.session.seen.lock().clone().unzip();
+        let request = Request::JoinAsWitness { join, seen, signature: signature.flatten() };
         self.send(&request, JOIN_TIMEOUT).and_then(|reply| self.session.witness(reply))
     }
 

@@ -54,7 +54,7 @@ pub(crate) struct Session {
     max_holds: AtomicU32,
     calls: Arc<Mutex<Calls>>,
     /// The latest position in any reply. Each join carries it, so that a leader on an old copy of the store stops.
-    seen: Mutex<Option<LogPosition>>,
+    seen: Mutex<Option<(LogPosition, Option<catena_wire::Signature>)>>,
     /// Locked after an inode's state, never before.
     pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
 }
@@ -261,9 +261,12 @@ impl Session {
 
     /// Remembers the position in a reply that has one, and returns the rest.
     fn witness(&self, reply: Reply) -> meta::Response {
-        let Reply::Positioned { position, reply } = reply else { return Ok(reply) };
+        let Reply::Positioned { position, reply, signature } = reply else { return Ok(reply) };
         let mut seen = self.seen.lock();
-        *seen = seen.filter(|seen| seen.lineage.revision > position.lineage.revision).or(Some(position));
+        if seen.as_ref().is_none_or(|(seen, _)| seen.lineage.revision <= position.lineage.revision) {
+            *seen = Some((position, signature));
+        }
+        drop(seen);
         encoding::decode(&reply).map_err(|_| meta::Error::Invalid)
     }
 

@@ -11,6 +11,7 @@ mod authority;
 mod claims;
 mod renewal;
 mod scope;
+mod signature;
 #[cfg(test)]
 mod tests;
 
@@ -26,12 +27,15 @@ use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub use self::authority::{Authority, EtcdAuthority};
 pub use self::claims::{Claims, CredentialsId, DAY, Expiry, Role};
 pub use self::renewal::ExpiryWarner;
 pub use self::scope::{Scope, Volumes};
+pub use self::signature::Signature;
 use crate::Peer;
 
 const REVOKED: &str = "revoked ";
@@ -98,6 +102,8 @@ pub struct Credentials(Arc<RwLock<Arc<Keys>>>);
 pub(crate) struct Keys {
     pub claims: Claims,
     revoked: BTreeSet<CredentialsId>,
+    own: Arc<CertifiedKey>,
+    verifier: Arc<dyn ClientCertVerifier>,
     pub dialing: Arc<ClientConfig>,
     pub accepting: Arc<ServerConfig>,
 }
@@ -204,8 +210,8 @@ impl Keys {
         let provider = Arc::new(provider());
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let last_second = Duration::from_secs(claims.expiry.0.unix_timestamp().try_into()?);
-        verifier.verify_client_cert(&own, &[], UnixTime::since_unix_epoch(last_second))?;
+        verify_ignoring_expiry(&*verifier, &own, claims.expiry)?;
+        let certified = CertifiedKey::from_der(vec![own.clone()], key.clone_key(), &provider)?;
 
         let mut dialing = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
@@ -214,12 +220,29 @@ impl Keys {
         dialing.resumption = Resumption::disabled();
         let mut accepting = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![own], key)?;
         // A lane may drop to plain TCP after the handshake, so TLS must have nothing more to say.
         accepting.send_tls13_tickets = 0;
-        Ok(Self { claims, revoked: revoked_in(pem)?, dialing: dialing.into(), accepting: accepting.into() })
+        Ok(Self {
+            claims,
+            revoked: revoked_in(pem)?,
+            own: certified.into(),
+            verifier,
+            dialing: dialing.into(),
+            accepting: accepting.into(),
+        })
     }
+}
+
+fn verify_ignoring_expiry(
+    verifier: &dyn ClientCertVerifier,
+    certificate: &CertificateDer<'_>,
+    expiry: Expiry,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let last_second = Duration::from_secs(expiry.0.unix_timestamp().try_into()?);
+    verifier.verify_client_cert(certificate, &[], UnixTime::since_unix_epoch(last_second))?;
+    Ok(())
 }
 
 fn revoked_in(text: &[u8]) -> Result<BTreeSet<CredentialsId>, Box<dyn std::error::Error>> {

@@ -66,3 +66,22 @@ fn only_valid_credentials_for_the_same_role_and_cluster_replace_those_in_use() {
     renewal::replace_keys(path, good.as_bytes(), &credentials.0).unwrap();
     assert!(!credentials.claims().expiry.is_near());
 }
+
+#[test]
+fn a_signature_counts_only_for_its_statement_and_from_any_server_of_the_cluster() {
+    let issue = |authority: &Authority, role, lifetime| {
+        let pem = authority.credentials(role, Scope::UNLIMITED, Expiry::after(lifetime));
+        Credentials::from(Keys::parse(pem.as_bytes()).unwrap())
+    };
+    let authority = Authority::ephemeral();
+    let checker = issue(&authority, Role::Server, DAY);
+    let is_accepted = |signer: Credentials, statement: &[u8]| {
+        checker.is_signed_by_a_server(b"true", &signer.sign(statement).unwrap())
+    };
+    assert!(is_accepted(issue(&authority, Role::Server, DAY), b"true"));
+    assert!(is_accepted(issue(&authority, Role::Server, Duration::ZERO), b"true"));
+    assert!(!is_accepted(issue(&authority, Role::Server, DAY), b"false"));
+    assert!(!is_accepted(issue(&authority, Role::Client, DAY), b"true"));
+    assert!(!is_accepted(issue(&Authority::ephemeral(), Role::Server, DAY), b"true"));
+    assert!(!checker.is_signed_by_a_server(b"true", &Signature::default()));
+}

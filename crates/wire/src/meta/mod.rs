@@ -193,12 +193,15 @@ pub enum Request {
         #[serde(with = "catena_types::as_pair")]
         range: Range<u32>,
     },
-    /// As `Join`, but answered with [`Reply::Positioned`]. A leader whose store lacks `seen` stops for good.
+    /// As `Join`, but answered with [`Reply::Positioned`]. A leader whose store lacks `seen` refuses the join, and
+    /// stops for good if `signature` is valid.
     JoinAsWitness {
         /// The join.
         join: Join,
         /// The latest position in any reply that the client has had from this volume.
         seen: Option<LogPosition>,
+        /// The signature that came with `seen`.
+        signature: Option<crate::Signature>,
     },
     /// As `Call`, but answered with [`Reply::Positioned`].
     CallAsWitness(Call),
@@ -959,6 +962,8 @@ pub enum Reply {
         position: LogPosition,
         /// The encoded [`Reply`] to the join or the call. No message contains its own type.
         reply: Bytes,
+        /// Lets a later leader check that a server, and not the client, has stated `position`.
+        signature: Option<crate::Signature>,
     },
     /// Answers [`Operation::CheckReadersWait`] if they do not wait yet.
     StillRead,
