@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
-| [One volume's writer can fill every drive, and a server's credentials cannot be revoked](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
@@ -123,6 +122,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A limited client filled a server's memory with errors and unread replies](guest-filled-a-servers-memory.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
+| [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |

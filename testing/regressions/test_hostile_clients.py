@@ -17,7 +17,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     read_file,
     write_file,
 )
@@ -210,7 +209,6 @@ def crc32c(data):
     return remainder ^ 0xFFFFFFFF
 
 
-@known_issue("limited-clients-and-containers-are-trusted-too-far")
 def test_a_volumes_quota_limits_the_chunks_that_its_writer_can_store(lab):
     lab.up("--volumes=2", servers=1, mounts=1)
     lab.admin("quota", "--volume", 1, "--bytes", "8M")
@@ -245,12 +243,14 @@ def test_revoked_server_credentials_are_refused_and_the_cluster_goes_on(lab):
     stolen.write_bytes((lab.directory / "credentials" / "server.pem").read_bytes())
 
     def is_served(node, service):
-        return isinstance(attempt(Connection, lab.flag(node, "--listen"), stolen, service), Connection)
+        return attempt(lambda: Connection(lab.flag(node, "--listen"), stolen, service).socket.close()) is None
 
     nodes = [("meta-0", "meta"), ("manager-0", "manager"), ("storage-0", None)]
     assert all(is_served(*node) for node in nodes)
     revoke(lab, stolen)
-    expect(eventually(lambda: not any(is_served(*node) for node in nodes)), "the revoked file is still served")
+    expect(
+        eventually(lambda: not any(is_served(*node) for node in nodes)), "the revoked file is still served"
+    )
     data = os.urandom(2 * CHUNK)
     expect(attempt(write_file, here, data) is None, "a write fails after the revocation")
     expect(attempt(read_file, there) == data, "a read fails after the revocation")

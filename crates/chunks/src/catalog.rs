@@ -14,6 +14,7 @@ use catena_types::{ChainId, ChunkId, ChunkState};
 use crate::disk::runs::{Run, subtract};
 use crate::index::chain_range;
 use crate::record::{Change, Entry, Inventory, Key, Record};
+use crate::volume_bytes::VolumeBytes;
 
 /// Numbers changes in the log's order, from one, within one run of the process.
 pub type Ticket = u64;
@@ -46,6 +47,7 @@ pub struct Catalog {
     pins: HashMap<Key, Vec<Arc<Record>>>,
     pending_free: Vec<PendingFree>,
     pub inventory: Inventory,
+    pub volume_bytes: VolumeBytes,
     /// Changes that wait for the log.
     pub queue: Vec<(Key, Change)>,
     /// The last change that has been queued for the log.
@@ -59,12 +61,12 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(inventory: Inventory, staged: Vec<(Key, Entry)>) -> Self {
+    pub fn new(inventory: Inventory, volume_bytes: VolumeBytes, staged: Vec<(Key, Entry)>) -> Self {
         let entries = staged
             .into_iter()
             .map(|(key, entry)| (key, CatalogEntry { entry, ..CatalogEntry::default() }))
             .collect();
-        Self { entries, inventory, ..Self::default() }
+        Self { entries, inventory, volume_bytes, ..Self::default() }
     }
 
     pub fn catalog_entry(&self, key: Key) -> Option<&CatalogEntry> {
@@ -99,6 +101,7 @@ impl Catalog {
         let after = catalog_entry.entry.after(change);
         let runs = catalog_entry.entry.runs_beyond(&after);
         self.inventory.account(key.0, &catalog_entry.entry, &after);
+        self.volume_bytes.account(key, &catalog_entry.entry, &after);
         (catalog_entry.entry, catalog_entry.changed) = (after, ticket);
         if !runs.is_empty() {
             self.pending_free.push(PendingFree { key, runs, ticket });

@@ -281,6 +281,11 @@ impl Drive {
         self.engine.catalog.lock().inventory.to_vec()
     }
 
+    /// The space that the committed chunks take, by chain and volume.
+    pub fn volume_bytes(&self) -> Vec<((ChainId, u16), u64)> {
+        self.engine.catalog.lock().volume_bytes.to_vec()
+    }
+
     /// For each chain, the newest version that was committed here, or an older one if the newest has been removed.
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
         self.engine.catalog.lock().inventory.newest_committed()

@@ -84,3 +84,4 @@ pub mod fuzzing {
 
 #[cfg(test)]
 mod tests;
+mod volume_bytes;

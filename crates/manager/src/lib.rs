@@ -18,6 +18,7 @@ mod status_poller;
 #[cfg(test)]
 mod tests;
 mod unreachable;
+mod volume_bytes;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};

@@ -19,6 +19,7 @@ use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
 use crate::unreachable::Reports;
+use crate::volume_bytes::VolumeBytes;
 
 /// A meta server that has not announced itself for this long is no longer listed.
 const META_EXPIRY: Duration = Duration::from_secs(10);
@@ -41,6 +42,7 @@ pub struct Service {
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     hot_files: HotFiles,
+    volume_bytes: VolumeBytes,
     unreachable: Reports,
     partitioned_hosts: PartitionedHosts,
     statuses: Cached<Option<Status>>,
@@ -56,7 +58,12 @@ impl Handler<Manager> for Service {
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.record(&heartbeat, Moment::now());
-                self.leadership.answer(&heartbeat)
+                self.volume_bytes.record(&heartbeat, Moment::now());
+                let mut answer = self.leadership.answer(&heartbeat);
+                if let Some(Response::Grant(grant)) = &mut answer {
+                    grant.overfull_volumes = self.volume_bytes.overfull();
+                }
+                answer
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
             (Request::CheckIn(check_in), _) => {
@@ -147,6 +154,7 @@ impl Service {
             metas: Mutex::default(),
             expiries: Expiries::default(),
             hot_files: HotFiles::default(),
+            volume_bytes: VolumeBytes::default(),
             unreachable: Reports::default(),
             partitioned_hosts: PartitionedHosts::default(),
             statuses: Cached::default(),
@@ -213,6 +221,7 @@ impl Service {
             format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")
         }));
         status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
+        status.warnings.extend(self.volume_bytes.warnings());
         status.warnings.extend(self.expiries.warnings(now));
         Some(Status { recorded_volumes: recorded, ..status })
     }
@@ -232,7 +241,11 @@ impl Service {
             return Some(Response::Refused(format!("a cluster has at most {MAX_METAS} meta servers")));
         }
         metas.insert(key, (meta, now));
-        Some(Response::Done)
+        let (Ok(volume), Some(usage)) = (u16::try_from(meta.volume), meta.usage) else {
+            return Some(Response::Done);
+        };
+        self.volume_bytes.set_limit(volume, usage.max_chunk_bytes);
+        Some(if self.volume_bytes.overfull().contains(&volume) { Response::Overfull } else { Response::Done })
     }
 
     fn metas(&self, now: Moment) -> Vec<MetaServer> {

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// The first sweep comes soon, because the last leader's list of files to sweep was lost with it.
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(20);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
+/// The interval while writes wait because the volume's chunks take far more than its quota.
+const OVERFULL_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Holds a whole sweep to 100,000 chunks a second.
 const SWEEP_PAUSE_PER_CHUNK: Duration = Duration::from_micros(10);
 
@@ -117,10 +120,12 @@ impl Collector {
 
     fn sweep_volume(&self) {
         let inodes = self.volume.root()..=self.volume.last_inode();
-        let mut wait = FIRST_SWEEP_AFTER;
-        while self.pause(wait) {
-            self.chains().into_iter().for_each(|chain| self.sweep(chain, inodes.clone()));
-            wait = SWEEP_INTERVAL;
+        let mut due = Instant::now() + FIRST_SWEEP_AFTER;
+        while self.pause(OVERFULL_SWEEP_INTERVAL) {
+            if Instant::now() >= due || self.term.is_overfull.load(Ordering::Relaxed) {
+                self.chains().into_iter().for_each(|chain| self.sweep(chain, inodes.clone()));
+                due = Instant::now() + SWEEP_INTERVAL;
+            }
         }
     }
 

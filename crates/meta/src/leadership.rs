@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
@@ -232,13 +232,17 @@ impl Leadership {
         loop {
             let term = changes.borrow_and_update().clone();
             let usage = term.as_ref().map(|term| term.with_volume(|volume| volume.usage()));
-            let (volume, term) = (self.settings.volume.0.into(), term.map(|term| term.number()));
+            let (volume, number) = (self.settings.volume.0.into(), term.as_ref().map(|term| term.number()));
             let calls_per_second = call_rate.sample(&self.metrics);
-            let server = MetaServer { volume, address: self.address, term, usage, calls_per_second };
+            let server = MetaServer { volume, address: self.address, term: number, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
             let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
-            if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await {
-                tracing::debug!(%error, "cannot announce this server to a manager");
+            match (self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await, term) {
+                (Ok(answer), Some(term)) => {
+                    term.is_overfull.store(answer == manager::Response::Overfull, Ordering::Relaxed);
+                }
+                (Ok(_), None) => {}
+                (Err(error), _) => tracing::debug!(%error, "cannot announce this server to a manager"),
             }
             let _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }

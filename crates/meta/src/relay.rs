@@ -3,13 +3,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use catena_chunk_client::{Deadline, Error as ChunkError, Outcome, Piece};
-use catena_types::{CHUNK_BYTES, ChainId, ChunkId};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Refusal};
 use catena_wire::meta::{Error, RelayedWrite, Reply, Response, VolumeId};
-use catena_wire::storage::Route;
+use catena_wire::storage::{self, Route};
 use catena_wire::{Scope, runtime};
 use tokio::sync::Semaphore;
 
@@ -40,6 +41,9 @@ impl Relay {
         write: Option<RelayedWrite>,
     ) -> Response {
         self.check(scope, write.as_ref().map(|relayed| relayed.write.chunk))?;
+        if write.is_some() && scope.is_limited() && term.is_overfull.load(Ordering::Relaxed) {
+            return Ok(Reply::Relayed(Some(storage::Response::Refused(Refusal::Busy))));
+        }
         self.run(move || {
             let has_ended = || term.has_ended();
             let deadline = Deadline::within(TIMEOUT).unless(&has_ended);

@@ -46,6 +46,8 @@ pub struct Term {
     awaits_witnesses: AtomicBool,
     /// A witness has seen changes that this leader lacks.
     contradicted: Notify,
+    /// The manager has found that the volume's chunks take far more than its quota.
+    pub is_overfull: AtomicBool,
 }
 
 struct State {
@@ -103,6 +105,7 @@ impl Term {
             began: Moment::now(),
             awaits_witnesses,
             contradicted: Notify::new(),
+            is_overfull: AtomicBool::new(false),
         })
     }
 

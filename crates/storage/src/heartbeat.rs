@@ -197,6 +197,7 @@ impl<'a> HeartbeatState<'a> {
 /// Applies a grant, but only to the targets that the heartbeat reported. A target that was opened since then must not
 /// serve until the manager has admitted it.
 fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: Moment) {
+    server.overfull_volumes.lock().clone_from(&grant.overfull_volumes);
     for (_, target) in targets {
         target.apply(grant, asked + grant.lease);
     }

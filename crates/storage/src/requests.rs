@@ -186,6 +186,13 @@ impl Server {
         if !lane.peer().scope.may_write(VolumeId::of(write.chunk.inode)) {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
+        // Not an error, because the excess may be garbage that is about to be deleted.
+        if lane.peer().scope.is_limited()
+            && matches!(write.operation, Operation::Patch { .. })
+            && self.overfull_volumes.lock().contains(&write.chunk.inode.volume_number())
+        {
+            return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Busy));
+        }
         let _timer = self.metrics.writes.time();
         let (handle, origin) = (self.route(route), Origin::of(&lane.peer()));
         let admitted = handle.as_ref().ok_or(Refusal::Unavailable).and_then(|handle| {

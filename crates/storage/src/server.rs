@@ -34,6 +34,8 @@ pub struct Server {
     pub metrics: Metrics,
     /// For metrics only. Each replica checks its own copy of the lease.
     pub lease_until: Mutex<Moment>,
+    /// As the latest grant lists them.
+    pub overfull_volumes: Mutex<Vec<u16>>,
     pub congestion: Arc<Congestion>,
     pub peers: Arc<Peers>,
     pub bays: Arc<Bays>,
@@ -51,6 +53,7 @@ impl Server {
             readers: 0.into(),
             metrics: Metrics::default(),
             lease_until: Mutex::default(),
+            overfull_volumes: Mutex::default(),
             bays,
             config,
             endpoint,

@@ -160,6 +160,8 @@ pub struct TargetReport {
     /// The chains in which it has, or may have, a block that no member can supply. No older than the notes.
     #[serde(default)]
     pub lost_chains: Vec<ChainId>,
+    /// The space that each volume's chunks take in the chains of which it is the head. Sent with `hot_files`.
+    pub volume_bytes: Option<Vec<(u16, u64)>>,
 }
 
 /// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.
@@ -370,4 +372,7 @@ pub struct Grant {
     /// The lineage of each volume, for the drives to record.
     #[serde(default)]
     pub volumes: VolumeLineages,
+    /// The volumes whose chunks take far more than their quota. Limited credentials may not write to their chunks.
+    #[serde(default)]
+    pub overfull_volumes: Vec<u16>,
 }

@@ -63,6 +63,16 @@ pub struct RequestId {
     pub sequence: u64,
 }
 
+impl InodeId {
+    /// The bits above these hold the number of the inode's volume.
+    pub const NUMBER_BITS: u32 = 48;
+
+    /// The number of the volume that holds the inode.
+    pub const fn volume_number(self) -> u16 {
+        (self.0 >> Self::NUMBER_BITS) as u16
+    }
+}
+
 /// Names a chunk within its chain.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChunkId {

@@ -38,6 +38,8 @@ pub enum Feature {
     StoredSyncStates,
     /// Meta stores how long a session has been silent, so that a new leader does not wait a whole lease for it again.
     StoredSilences,
+    /// Meta stores how much a volume held when its quota was set, so that its chunks can be limited too.
+    ChunkLimits,
 }
 
 impl Feature {
@@ -46,7 +48,7 @@ impl Feature {
         match self {
             Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
-            Self::LostRanges | Self::ChunksKeptForBackups => FormatLevel(4),
+            Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences => FormatLevel(4),
         }
     }

@@ -66,7 +66,7 @@ pub enum Request {
         /// The [`Table::revision`] that the caller has. Zero asks for all chains.
         since: u64,
     },
-    /// A meta server reports its address and whether it leads. Servers only. Answered by `Done`.
+    /// A meta server reports its address and whether it leads. Servers only. Answered by `Done` or `Overfull`.
     AnnounceMeta(MetaServer),
     /// Asks for the meta servers of all volumes. Answered by `Metas`.
     Metas,
@@ -145,6 +145,8 @@ pub enum Response {
     CheckInAck(CheckInAck),
     /// The cluster's format level. A node whose release does not know it must stop.
     FormatLevel(FormatLevel),
+    /// The volume's chunks take more than the [`Usage::max_chunk_bytes`] that its leader has just announced.
+    Overfull,
 }
 
 /// The kinds of server that elect a leader.

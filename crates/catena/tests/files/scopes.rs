@@ -481,3 +481,57 @@ fn a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes() {
     let site = Site::up();
     assert!(survives_a_false_witness(&site.raw(&["--write=1"]), VolumeId(1)), "the volume has stopped");
 }
+
+impl Site {
+    /// Gives volume 2 a quota, and stores chunks of this generation in it until that is refused.
+    fn overfill(&self, quota_bytes: u64, generation: u64) -> (Raw, Chain, ChunkId) {
+        let (raw, (chain, chunk)) = (self.raw(&["--write=2"]), self.chunks()[2].clone());
+        self.cluster.printed("quota", &["--volume=2", &format!("--bytes={quota_bytes}")]);
+        let payload = Payload::checksummed(0, vec![9; 4 << 20].into());
+        let mut chunk = ChunkId { generation, ..chunk };
+        eventually("the writer is refused", || {
+            chunk.index += 1;
+            std::thread::sleep(Duration::from_millis(50));
+            !is_written(&mut begin_write(&raw, &chain, chunk, &payload), payload.bytes())
+        });
+        (raw, chain, chunk)
+    }
+
+    fn limited_client(&self, limits: &[&str]) -> Client {
+        Client::connect(Config::new(self.issue(limits), self.cluster.plan().managers())).unwrap()
+    }
+}
+
+#[test]
+fn chunks_far_beyond_a_quota_are_refused_by_the_relay_too_and_hold_up_no_other_volume() {
+    let site = Site::up();
+    let (raw, chain, chunk) = site.overfill(1 << 20, 1 << 60);
+    let (session, (_, route)) = (raw.join(VolumeId(2)), raw.lane(&chain, 0));
+    let payload = Payload::checksummed(0, CONTENTS.into());
+    let operation =
+        catena_types::Operation::Patch { patch: Patch::replace(CONTENTS.len() as u32), create: true };
+    eventually("the relay refuses", || {
+        let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
+        let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+        let relayed =
+            meta::RelayedWrite { write, checksums: payload.checksums().into(), bytes: CONTENTS.into() };
+        session.ask(meta::Request::Relay { route, write: Some(relayed) })
+            == Ok(Reply::Relayed(Some(storage::Response::Refused(Refusal::Busy))))
+    });
+    for (client, volume) in [(&site.limited_client(&["--write=1"]), 1), (&site.owner, 2)] {
+        let handle = client.open(site.files[volume], WRITE).unwrap();
+        client.write(handle, 0, b"P").and_then(|_| client.release(handle)).unwrap();
+    }
+}
+
+#[test]
+fn a_limited_writer_waits_out_the_garbage_that_takes_its_volume_far_beyond_the_quota() {
+    let site = Site::up();
+    site.overfill(8 << 20, 1);
+    let (client, data) = (site.limited_client(&["--write=2"]), vec![7; 6 << 20]);
+    for _ in 0..3 {
+        let (_, handle) = client.create(VolumeId(2).root(), b"checkpoint", CREATOR, WRITE).unwrap();
+        client.write(handle, 0, &data).and_then(|_| client.release(handle)).unwrap();
+        client.unlink(VolumeId(2).root(), b"checkpoint").unwrap();
+    }
+}

@@ -32,6 +32,7 @@ use crate::disk::DiskFile;
 use crate::disk::runs::Run;
 use crate::log::Position;
 use crate::record::{Change, Entry, Inventory, Key, Record, encode};
+use crate::volume_bytes::VolumeBytes;
 use crate::{Error, Result};
 
 type StoredKey = (u32, u64, u64, u64);
@@ -55,6 +56,8 @@ pub struct Summary {
     pub inventory: Inventory,
     /// What the log seals its batches with. Zero if the previous release wrote the summary last.
     pub log_secret: u64,
+    /// `None` if the previous release wrote the summary last.
+    pub volume_bytes: Option<VolumeBytes>,
 }
 
 /// The open B-tree. Any thread may read it, but the caller must run only one change at a time.
@@ -68,9 +71,14 @@ pub struct Index {
 
 impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
-        let summary = Summary { log_pages, log_secret: rand::random(), ..Summary::default() };
+        let summary = Summary {
+            log_pages,
+            log_secret: rand::random(),
+            volume_bytes: Some(VolumeBytes::default()),
+            ..Summary::default()
+        };
         Self::attach(file, 0, Arc::default())?.transact(summary, |transaction, summary, digests| {
-            apply(transaction, &mut summary.inventory, digests, &[])?;
+            apply(transaction, summary, digests, &[])?;
             digests.build_some()
         })
     }
@@ -148,9 +156,9 @@ impl Index {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        // An older summary lacks its last map or its secret, and a zero byte stands for each.
+        // An older summary lacks its last map, its secret or the volumes' bytes, and a zero byte stands for each.
         let table = self.tree.begin_read()?.open_table(SUMMARY)?;
-        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0, 0]].concat()));
+        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0, 0, 0]].concat()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
     }
 
@@ -162,6 +170,25 @@ impl Index {
             self.transact(summary, |_, _, _| Ok(()))?;
         }
         Ok(self.summary()?.log_secret)
+    }
+
+    /// The summary's totals. If it has none, they are first counted from the records, and stored.
+    pub fn volume_bytes(&self) -> Result<VolumeBytes> {
+        let summary = self.summary()?;
+        if summary.volume_bytes.is_none() {
+            let mut totals = VolumeBytes::default();
+            for row in self.tree.begin_read()?.open_table(COMMITTED)?.iter()? {
+                let (key, record) = row?;
+                totals.add(key_of(key.value()), &decode(record.value())?);
+            }
+            self.transact(Summary { volume_bytes: Some(totals), ..summary }, |_, _, _| Ok(()))?;
+        }
+        Ok(self.summary()?.volume_bytes.unwrap_or_default())
+    }
+
+    #[cfg(test)]
+    pub fn forget_volume_bytes(&self) {
+        self.transact(Summary { volume_bytes: None, ..self.summary().unwrap() }, |_, _, _| Ok(())).unwrap();
     }
 
     /// The first `limit` ranges that end above `after`. `uncheckpointed` are the chain's versions that override the
@@ -244,7 +271,7 @@ impl Index {
     pub fn checkpoint(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
         self.transact(self.summary()?, |transaction, summary, digests| {
             summary.checkpointed = end;
-            apply(transaction, &mut summary.inventory, digests, changes)
+            apply(transaction, summary, digests, changes)
         })
     }
 
@@ -272,7 +299,7 @@ fn checkpointed_position(transaction: &ReadTransaction) -> Result<Position> {
 /// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
 fn apply(
     transaction: &WriteTransaction,
-    inventory: &mut Inventory,
+    Summary { inventory, volume_bytes, .. }: &mut Summary,
     digests: &mut Digests<'_>,
     changes: &[(Key, Change)],
 ) -> Result<()> {
@@ -292,6 +319,7 @@ fn apply(
         };
         let after = before.after(change);
         inventory.account(key.0, &before, &after);
+        volume_bytes.iter_mut().for_each(|totals| totals.account(key, &before, &after));
         outcomes.insert(key, (first, after));
     }
     let mut used = transaction.open_table(USED)?;

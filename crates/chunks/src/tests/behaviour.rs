@@ -359,3 +359,25 @@ fn buffered_and_direct_writes_share_reused_space() {
         }
     });
 }
+
+#[test]
+fn each_volumes_bytes_are_kept_across_a_restart_and_counted_for_an_index_that_lacks_them() {
+    let directory = scratch();
+    let mut drive = open(directory.path()).unwrap();
+    for (index, sequence, length) in [(0, 1, CHUNK_BYTES), (1, 2, CHUNK_BYTES), (1, 3, 1), (2, 4, 0)] {
+        write(&drive, index, sequence, Patch::replace(length)).unwrap();
+    }
+    drive.engine.checkpoint_beyond(0).unwrap();
+    let expected = [((CHAIN, 0), u64::from(CHUNK_BYTES) + 2 * 4096)];
+    for is_from_the_previous_release in [false, true] {
+        assert_eq!(drive.volume_bytes(), expected);
+        if is_from_the_previous_release {
+            drive.engine.index.forget_volume_bytes();
+        }
+        drop(drive);
+        drive = open(directory.path()).unwrap();
+    }
+    assert_eq!(drive.volume_bytes(), expected);
+    drive.discard(CHAIN).unwrap();
+    assert_eq!(drive.volume_bytes(), []);
+}

@@ -371,7 +371,12 @@ pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Uns
     let answer = Guard::unlocked(state, || inode.session.call(operation));
     match (answer, state.owner_at(epoch).filter(|owner| owner.seals == seals)) {
         (Err(error), Some(_)) if !error.is_unsupported() => return Err(error),
-        (_, Some(owner)) => owner.start_buffering(unsynced),
+        (answer, Some(owner)) => {
+            if let Ok(Reply::QuotaGrant(quota_grant)) = answer {
+                owner.quota_grant = quota_grant;
+            }
+            owner.start_buffering(unsynced);
+        }
         (_, None) => {}
     }
     Ok(())

@@ -164,6 +164,7 @@ impl Planner {
             format_level: self.upgrade.level,
             other_copies: self.other_copies(heartbeat),
             volumes: self.lineages.committed_volumes(),
+            overfull_volumes: Vec::new(),
         }
     }
 

@@ -92,6 +92,8 @@ pub struct Tree {
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
     pub quota: Quota,
+    /// What the volume held once its quota of bytes had been set or lowered, and earlier writes had been committed.
+    pub bytes_when_limited: Option<u64>,
     /// Until a restore is finished, the sweep deletes no chunk of an inode with a lower number, and nothing deletes a
     /// chunk of an earlier era.
     pub spared_below: u64,
@@ -171,6 +173,7 @@ impl Tree {
             }
             Change::Proposal { inode, proposal } => set(&mut self.proposals, inode, proposal),
             Change::Quota(quota) => self.quota = quota,
+            Change::BytesWhenLimited(bytes) => self.bytes_when_limited = bytes,
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,
             Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),

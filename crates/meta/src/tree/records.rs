@@ -348,4 +348,6 @@ pub enum Change {
     /// The last pending append of a client that is not among the file's writers. [`Change::Appending`] removes it once
     /// the file has been written past it. Needs `Feature::StoredSyncStates`.
     UnleasedAppend { inode: InodeId, client: ClientId, serial: Serial },
+    /// Sets `Tree::bytes_when_limited`. Needs `Feature::ChunkLimits`.
+    BytesWhenLimited(Option<u64>),
 }

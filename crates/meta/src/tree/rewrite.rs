@@ -123,6 +123,7 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     ];
     changes
         .extend((tree.format_level > FormatLevel::FIRST).then_some(Change::FormatLevel(tree.format_level)));
+    changes.extend(tree.bytes_when_limited.map(|bytes| Change::BytesWhenLimited(Some(bytes))));
     changes.extend((tree.backups.below > 0).then_some(Change::Backups(tree.backups)));
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });

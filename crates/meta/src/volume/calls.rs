@@ -301,7 +301,7 @@ impl Volume {
             }
             Operation::ResumeWriting { inode, epoch, unsynced } => {
                 self.resume_writing(client, *inode, *epoch, *unsynced)?;
-                return Ok(Reply::Done);
+                return Ok(self.quota_grant_reply(*inode));
             }
             Operation::CheckReadersWait { inode } => {
                 return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });
@@ -399,10 +399,7 @@ impl Volume {
                 Ok(self.leased(*inode, needed, start..end)?)
             }
             (&Operation::Commit(Commit { inode, after: AfterCommit::Keep, .. }), _) => {
-                match self.quota_grant(inode) {
-                    UNLIMITED => Ok(Reply::Done),
-                    quota_grant => Ok(Reply::QuotaGrant(quota_grant)),
-                }
+                Ok(self.quota_grant_reply(inode))
             }
             (Operation::OrderDirectAppend { .. } | Operation::PlaceDirectAppend { .. }, Outcome::Done) => {
                 Err(Error::Withdrawn.into())
@@ -410,6 +407,14 @@ impl Volume {
             (_, Outcome::Lost(loss)) => Err(Error::from(loss).into()),
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
             _ => Ok(Reply::Done),
+        }
+    }
+
+    /// Also tells an owner of a quota that has been set since it got its lease.
+    fn quota_grant_reply(&self, inode: InodeId) -> Reply {
+        match self.quota_grant(inode) {
+            UNLIMITED => Reply::Done,
+            quota_grant => Reply::QuotaGrant(quota_grant),
         }
     }
 

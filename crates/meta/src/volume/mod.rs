@@ -340,6 +340,7 @@ impl Volume {
         self.remove_unused_inodes();
         self.tick_deletion();
         self.tick_schedules();
+        self.tick_quota();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();

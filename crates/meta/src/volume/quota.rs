@@ -9,11 +9,12 @@
 //!   from before the quota was set, and writes in flight to shared files can take a volume over it.
 //! - A call that frees space is never refused for lack of space. Truncating into a frozen chunk takes space, if a
 //!   snapshot or another file keeps that chunk.
+//! - No commit raises [`Volume::max_chunk_bytes`] once it is set, since a hostile client can commit whatever it likes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, Feature, InodeId, Moment};
 use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, UNLIMITED, Usage};
 
 use super::garbage::ORPHAN_GRACE;
@@ -30,6 +31,16 @@ const HEADROOM_DIVISOR: u64 = 32;
 const UNLINK_FREES_WITHIN: Duration = ORPHAN_GRACE.saturating_add(Duration::from_millis(500));
 /// A store that is full only of old revisions has been compacted within this time.
 const STORE_COMPACTS_WITHIN: Duration = Duration::from_secs(30);
+/// How long the writes that began before a quota was set may take to be committed.
+const EARLIER_WRITES_WAIT: Duration = Duration::from_secs(60);
+/// A volume's chunks may take this many times its quota: besides the files there are hedged writes, a lost writer's
+/// chunks and garbage.
+const CHUNK_BYTES_FACTOR: u64 = 3;
+/// The same, while replaced chunks are kept for backups.
+const CHUNK_BYTES_FACTOR_WITH_BACKUPS: u64 = 8;
+const CHUNK_BYTES_MARGIN: u64 = 32 << 20;
+/// A drive rounds the length of a file's last chunk up to this.
+const DRIVE_UNIT_BYTES: u64 = 4 << 10;
 
 impl Settings {
     /// The log takes up to three times the records, and the store's history and free pages take more.
@@ -57,6 +68,8 @@ pub struct QuotaLedger {
     store_bytes: u64,
     store_full_since: Option<Moment>,
     pub last_unlink: Moment,
+    /// Since when `Tree::bytes_when_limited` has been waiting for earlier writes.
+    awaits_writes_since: Option<Moment>,
 }
 
 impl QuotaLedger {
@@ -99,6 +112,34 @@ impl Volume {
             garbage_chunks: totals.garbage_chunks,
             is_restoring: self.tree.spared_below > 0,
             retained_bytes: totals.retained_bytes,
+            max_chunk_bytes: self.max_chunk_bytes(),
+        }
+    }
+
+    /// See [`Usage::max_chunk_bytes`]. An unfinished restore keeps any amount of chunks.
+    fn max_chunk_bytes(&self) -> Option<u64> {
+        let tree = &self.tree;
+        let bytes = tree.quota.bytes.filter(|_| tree.spared_below == 0)?.max(tree.bytes_when_limited?);
+        let factor =
+            if tree.replaced.is_empty() { CHUNK_BYTES_FACTOR } else { CHUNK_BYTES_FACTOR_WITH_BACKUPS };
+        let rounding = (tree.inodes.len() + tree.snapshots.versions.len()) as u64 * DRIVE_UNIT_BYTES;
+        Some(bytes.saturating_add(rounding).saturating_mul(factor).saturating_add(CHUNK_BYTES_MARGIN))
+    }
+
+    /// Records what the volume holds under a new quota, once the writers that did not know of it have had time to commit.
+    pub(super) fn tick_quota(&mut self) {
+        let tree = &self.tree;
+        if tree.quota.bytes.is_none()
+            || tree.bytes_when_limited.is_some()
+            || !tree.format_level.allows(Feature::ChunkLimits)
+        {
+            return;
+        }
+        let since = *self.quota_ledger.awaits_writes_since.get_or_insert(self.now.moment);
+        if self.now.moment - since >= EARLIER_WRITES_WAIT
+            || !tree.write_epochs.keys().any(|&inode| tree.is_being_written(inode))
+        {
+            self.change(Change::BytesWhenLimited(Some(self.tree.totals.used_bytes())));
         }
     }
 
@@ -113,6 +154,14 @@ impl Volume {
     }
 
     pub(super) fn set_limit(&mut self, limit: QuotaLimit) {
+        if let QuotaLimit::Bytes(Some(bytes)) = limit
+            && self.tree.quota.bytes.is_none_or(|earlier| bytes < earlier)
+        {
+            self.quota_ledger.awaits_writes_since = None;
+            if self.tree.bytes_when_limited.is_some() {
+                self.change(Change::BytesWhenLimited(None));
+            }
+        }
         self.change(Change::Quota(match limit {
             QuotaLimit::Bytes(bytes) => Quota { bytes, ..self.tree.quota },
             QuotaLimit::Files(files) => Quota { files, ..self.tree.quota },

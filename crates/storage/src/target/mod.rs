@@ -188,6 +188,7 @@ impl Target {
         let replicas = self.replicas();
         let notes = replicas.iter().flat_map(|handle| handle.notes()).collect();
         let hot_files = with_inventory.then(|| self.meter.take_hot_files());
+        let volume_bytes = with_inventory.then(|| self.volume_bytes_as_head());
         let with_inventory =
             with_inventory || replicas.iter().any(|handle| !handle.chain().unreconciled.is_empty());
         TargetReport {
@@ -213,7 +214,23 @@ impl Target {
             hot_files,
             notes,
             lost_chains: self.lost_chunks.chains(),
+            volume_bytes,
         }
+    }
+
+    /// Only heads report, so that a chunk counts once however many drives have it.
+    fn volume_bytes_as_head(&self) -> Vec<(u16, u64)> {
+        let mut totals = std::collections::BTreeMap::<u16, u64>::new();
+        for ((chain, volume), bytes) in self.drive.volume_bytes() {
+            let head = self.replica(chain).and_then(|handle| handle.chain().head());
+            if head.is_some_and(|head| head.target == self.id) {
+                totals
+                    .entry(volume)
+                    .and_modify(|total| *total = total.saturating_add(bytes))
+                    .or_insert(bytes);
+            }
+        }
+        totals.into_iter().collect()
     }
 
     /// Stops the target for good if the drive reported an error. Call it only where no error is expected.

@@ -21,21 +21,19 @@ pub type Name = Vec<u8>;
 pub struct VolumeId(pub u16);
 
 impl VolumeId {
-    const SHIFT: u32 = 48;
-
     /// The volume that holds `inode`, which is in the top 16 bits of its identifier.
     pub const fn of(inode: InodeId) -> Self {
-        Self((inode.0 >> Self::SHIFT) as u16)
+        Self(inode.volume_number())
     }
 
     /// The volume's inode with this number.
     pub const fn inode(self, number: u64) -> InodeId {
-        InodeId((self.0 as u64) << Self::SHIFT | number)
+        InodeId((self.0 as u64) << InodeId::NUMBER_BITS | number)
     }
 
     /// The highest identifier in the volume's range.
     pub const fn last_inode(self) -> InodeId {
-        self.inode((1 << Self::SHIFT) - 1)
+        self.inode((1 << InodeId::NUMBER_BITS) - 1)
     }
 
     /// The volume's root directory.

@@ -63,6 +63,9 @@ pub struct Usage {
     /// The part of `bytes` that only snapshots keep.
     #[serde(default)]
     pub retained_bytes: u64,
+    /// The most that one copy of the volume's chunks may take on the drives, including those that no file names. Beyond
+    /// it, writes with limited credentials wait.
+    pub max_chunk_bytes: Option<u64>,
 }
 
 impl Usage {

@@ -105,6 +105,7 @@ impl Bay {
             is_file_system_full: drive.is_full,
             refused_chains: Vec::new(),
             has_lost_blocks: drive.lost().next().is_some(),
+            volume_bytes: None,
             lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             warning: None,
             inventory: with_inventory.then(|| drive.inventory()),

@@ -164,3 +164,36 @@ fn holds_are_taken_only_from_the_sessions_that_have_most() {
     assert_eq!(fair_share(vec![5000, 100, 700], 1000), 450);
     assert_eq!(fair_share(vec![400; 4], 1000), 250);
 }
+
+#[test]
+fn the_limit_on_chunks_allows_for_writes_from_before_the_quota_and_no_later_commit_raises_it() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(catena_types::FormatLevel::NEWEST);
+    let file = rig.make_owned(A, "file");
+    rig.limit(QuotaLimit::Bytes(Some(MIB)));
+    rig.pass(Duration::from_secs(5));
+    assert_eq!(rig.volume.usage().max_chunk_bytes, None);
+    rig.call(A, commit(&file, 400 * MIB, AfterCommit::Keep)).unwrap();
+    rig.pass(Duration::from_secs(60));
+    let limit = rig.volume.usage().max_chunk_bytes;
+    assert!((1200 * MIB..1300 * MIB).contains(&limit.unwrap()));
+
+    rig.call(A, commit(&file, 4000 * MIB, AfterCommit::Cache)).unwrap();
+    rig.limit(QuotaLimit::Bytes(Some(2 * MIB)));
+    rig.fail_over();
+    rig.pass(Duration::from_secs(1));
+    assert_eq!(rig.volume.usage().max_chunk_bytes, limit);
+    rig.limit(QuotaLimit::Bytes(None));
+    assert_eq!(rig.volume.usage().max_chunk_bytes, None);
+}
+
+#[test]
+fn an_idle_owner_learns_of_a_quota_before_it_writes_again() {
+    let mut rig = Rig::new();
+    let file = rig.make_owned(A, "file");
+    rig.call(A, commit(&file, 9 * MIB, AfterCommit::Keep)).unwrap();
+    rig.limit(QuotaLimit::Bytes(Some(MIB)));
+    let (inode, epoch) = (file.inode, mode(&file).epoch().unwrap());
+    let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
+    assert_eq!(rig.call(A, resume), Ok(Reply::QuotaGrant(9 * MIB)));
+}
