@@ -22,9 +22,9 @@ test:
 	@scripts/provide compiler linters cargo-deny fuse etcd nftables conformance
 	@scripts/test
 
-# What CI runs after `make test`: test-confined, test-python and test-regressions. Needs root.
+# What CI runs after `make test`: test-confined, test-python, the fuzzers' failed inputs and test-regressions. Needs root.
 test-slow: harnesses
-	@scripts/provide linters fuse etcd nftables python
+	@scripts/provide linters fuse etcd nftables python fuzzing
 	@scripts/test-slow
 
 # The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.

@@ -64,14 +64,17 @@ A review found holes behind requests that no target made. Inputs may now have 4,
 
 | Target | Now also makes |
 |---|---|
-| `volume` | Guests' raw requests and takeovers; links, renames and restores that meet each other; deep trees; schedules that run again; snapshots that take several steps |
-| `connections` | Limited credentials, three connections at once, a sender that pauses, and large or deeply nested frames |
-| `fuse` | Permits, and well-formed `ioctl`s about snapshots |
+| `volume` | Guests' raw requests and takeovers; links, renames and restores that meet each other; deep trees; schedules that run again; snapshots that take several steps; syncs, resumed writes and garbage collection |
+| `messages` | Edits of a leader's signature of a log position |
+| `connections` | A server's read of stored bytes, limited credentials, three connections at once, a sender that pauses, and large or deeply nested frames |
+| `fuse` | Permits, and well-formed `ioctl`s about snapshots; `syncfs`; a caller that can be inspected |
+
+CI builds the targets, and replays the failed inputs that were kept, in `testing/fuzz/failed`. The six above were not kept, so CI has only their unit tests.
 
 ## Left out
 
 - Whether a request is allowed, or holds others up. A target notices only a panic, a hang or exhausted memory.
-- Whatever depends on the kernel's caches or on `/proc`, since `fuse` has no kernel.
+- Whatever depends on the kernel's caches or on the caller's system call, since `fuse` has no kernel.
 - The pages of the index and of the embedded store, which are redb's. A forged page with a true checksum can panic it: see [the chunk index](chunk-index.md).
 - A volume's log whose changes decode, but make no sense together, such as an entry that leads to no inode. It loads, and [only a unit test covers what the leader does then](bugs/senseless-log-stops-each-meta-leader.md).
 - Overflow in the manager and the drive, which only servers' own numbers reach. It wraps there, as in a release build; everywhere else it is a finding.

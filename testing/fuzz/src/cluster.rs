@@ -13,8 +13,9 @@ pub struct Cluster {
     pub addresses: [SocketAddr; 3],
     /// With a client's credentials.
     pub endpoint: Endpoint,
-    /// With credentials that may read volume 0 and write nothing, and with ones that may use only volume 1.
-    pub limited: [Endpoint; 2],
+    /// With credentials that may only read volume 0, may use only volume 1, and may use only volume 0.
+    pub limited: [Endpoint; 3],
+    pub server: Endpoint,
     pub client: Client,
 }
 
@@ -32,7 +33,7 @@ pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
     let drive = format!("--name only --drive {root}/drive --drive-gib 0.5");
     start(catena_storage::run, format!("{storage} {drive} --managers {}", managers[0]));
     let endpoint = Endpoint::new(Credentials::load(&client).unwrap());
-    let limited = [("0", "none"), ("none", "1")].map(|(read, write)| {
+    let limited = [("0", "none"), ("none", "1"), ("none", "0")].map(|(read, write)| {
         let (scope, path) =
             (Scope { read: read.parse().unwrap(), write: write.parse().unwrap() }, scratch(write));
         authority.issue_within(scope, Expiry::after(DAY * 30), &path).unwrap();
@@ -42,6 +43,7 @@ pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
         addresses,
         endpoint,
         limited,
+        server: Endpoint::new(Credentials::load(&server).unwrap()),
         client: Client::connect(catena_client::Config::new(client, managers)).unwrap(),
     }
 });

@@ -36,6 +36,8 @@ enum Script {
     Manager(Vec<manager::Request>, Option<Edit>),
     Meta(Vec<meta::Request>, Option<Edit>),
     Lane(Vec<storage::Request>, Option<Edit>),
+    /// Only a server may ask for a drive's stored bytes.
+    ReadStored(storage::Read),
 }
 
 pub fn run(input: &[u8]) {
@@ -54,7 +56,7 @@ pub fn run(input: &[u8]) {
 
 async fn talk(connection: Option<Connection>, input: &[u8]) {
     let Some(Connection { credentials, pause_after, script }) = connection else { return };
-    let endpoint = CLUSTER.limited.get(usize::from(credentials % 4)).unwrap_or(&CLUSTER.endpoint);
+    let mut endpoint = CLUSTER.limited.get(usize::from(credentials % 5)).unwrap_or(&CLUSTER.endpoint);
     let depths = [Depth::Control("manager"), Depth::Control("meta"), Depth::Lane];
     let (server, depth, mut bytes, edit) = match script {
         Script::Raw(server, depth, offset) => {
@@ -66,6 +68,10 @@ async fn talk(connection: Option<Connection>, input: &[u8]) {
         Script::Repeated(is_for_meta, bytes, times) => {
             let server = usize::from(is_for_meta);
             (server, depths[server], frame_of(&bytes.repeat(times.into())), None)
+        }
+        Script::ReadStored(read) => {
+            endpoint = &CLUSTER.server;
+            (2, depths[2], on_lane(storage::Request::ReadStored(read)), None)
         }
         Script::Manager(requests, edit) => (0, depths[0], requests.iter().flat_map(frame).collect(), edit),
         Script::Meta(requests, edit) => (1, depths[1], requests.iter().flat_map(frame).collect(), edit),

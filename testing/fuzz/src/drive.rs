@@ -33,6 +33,8 @@ struct Template {
     files: BTreeMap<String, Vec<u8>>,
     /// The values that the index holds.
     rows: Vec<Vec<u8>>,
+    /// A batch that is not sealed with it is ignored.
+    log_secret: u64,
 }
 
 static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
@@ -52,6 +54,7 @@ static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
     let record = |number| index.committed::<Record>((CHAIN, chunk(number))).unwrap().unwrap();
     let mut rows = Vec::from_iter((0..3).map(|number| postcard::to_stdvec(&record(number)).unwrap()));
     rows.push(postcard::to_stdvec(&index.summary().unwrap()).unwrap());
+    let log_secret = index.log_secret().unwrap();
     drop(index);
     let read = |name: String| (name.clone(), fs::read(path.join(name)).unwrap());
     let names = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
@@ -60,7 +63,7 @@ static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
         .iter_mut()
         .filter(|(name, _)| name.starts_with("data"))
         .for_each(|(_, bytes)| bytes.truncate(1 << 16));
-    Template { files, rows }
+    Template { files, rows, log_secret }
 });
 
 pub fn run(input: &[u8]) {
@@ -75,7 +78,7 @@ pub fn run(input: &[u8]) {
     append_batches(&path, &steps);
     steps.iter().for_each(|step| tamper(&path, step));
     let Ok(drive) = open(&path) else { return };
-    drop((drive.lineage(), drive.chains(), drive.inventory(), drive.space()));
+    drop((drive.lineage(), drive.chains(), drive.inventory(), drive.volume_bytes(), drive.space()));
     let staged = drive.staged().into_iter().map(|(_, chunk, state)| (chunk, state));
     for (chunk, state) in drive.list(CHAIN, None, 8).unwrap_or_default().into_iter().chain(staged) {
         if let Ok(Some(pinned)) = drive.pin(CHAIN, chunk, state.version) {
@@ -91,7 +94,7 @@ pub fn run(input: &[u8]) {
 
 fn append_batches(path: &Path, steps: &[Step]) {
     let directory = Directory::lock(Arc::new(RealDisk), path).unwrap();
-    let log = Log::open(&directory, LOG_PAGES, 0).unwrap();
+    let log = Log::open(&directory, LOG_PAGES, TEMPLATE.log_secret).unwrap();
     // The summary begins with the place that the index has reached.
     let mut end = postcard::from_bytes(&TEMPLATE.rows[3]).unwrap();
     for step in steps {

@@ -13,6 +13,7 @@ const RELEASE: u32 = 18;
 /// `OPEN`, `OPENDIR` and `CREATE`, whose answers end with a handle and its flags.
 const OPENERS: [u32; 3] = [14, 27, 35];
 const NODE_AT: usize = 16;
+const THREAD_AT: usize = 32;
 const FIRST_VOLUME: u64 = (1 << 48) - 1;
 const MAX_REQUESTS: usize = 12;
 const MAX_DATA_BYTES: u32 = 1 << 16;
@@ -20,12 +21,12 @@ const MAX_DATA_BYTES: u32 = 1 << 16;
 /// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of
 /// the `data`. A `permit` and an `ioctl` about snapshots are whole lists of arguments.
 #[rustfmt::skip]
-const SHAPES: [(u32, &str); 38] = [
+const SHAPES: [(u32, &str); 39] = [
     (1, "n"), (2, "L"), (3, "LH"), (4, "wwHLLLLLwwwwwwww"), (5, ""), (6, "nn"), (8, "wwwwn"), (9, "wwn"), (10, "n"),
     (11, "n"), (12, "Nnn"), (13, "Nn"), (14, "ww"), (15, "HLwwLww"), (16, "HLswLwwd"), (17, ""), (18, "HL"), (20, "HL"),
     (21, "swxd"), (22, "wwx"), (23, "ww"), (24, "x"), (25, "HLL"), (27, "ww"), (28, "HLwwLww"), (29, "HL"), (30, "HL"),
     (31, "HLLLwwww"), (32, "HLLLwwww"), (33, "HLLLwwww"), (35, "wwwwn"), (39, "H"), (42, "wwNLNL"), (43, "HLLww"),
-    (45, "Nwwnn"), (47, "HLNHLLL"), (21, "p"), (39, "i"),
+    (45, "Nwwnn"), (47, "HLNHLLL"), (21, "p"), (39, "i"), (50, "L"),
 ];
 
 #[derive(Deserialize)]
@@ -68,7 +69,8 @@ fn header(opcode: u32, node: u64, user: u32) -> Vec<u8> {
 }
 
 fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
-    let (shape, Node(node), user, edit): (u8, _, _, Option<Option<Edit>>) = source.next()?;
+    let (shape, Node(node), user, is_visible, edit): (u8, _, _, bool, Option<Option<Edit>>) =
+        source.next()?;
     let ((opcode, shape), mut size) = (SHAPES[usize::from(shape) % SHAPES.len()], 0);
     let mut request = header(opcode, node, user);
     for letter in shape.chars() {
@@ -90,6 +92,10 @@ fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
             }
             _ => request.resize(request.len() + size.min(MAX_DATA_BYTES) as usize, 7),
         }
+    }
+    // The adapter inspects this thread through `/proc`. Otherwise the caller is hidden.
+    if is_visible {
+        request[THREAD_AT..][..4].copy_from_slice(&std::process::id().to_ne_bytes());
     }
     edit.flatten().inspect(|edit| edit.apply(&mut request));
     // A call to a volume that has no server rightly waits for one, and tests nothing meanwhile.

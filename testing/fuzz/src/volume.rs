@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use catena_meta::Settings;
 use catena_meta::decisions::{Job, JobError, Output, Reader, Ticket, Time, Volume, Work};
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe};
+use catena_types::{
+    CHUNK_BYTES, ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe,
+};
 use catena_wire::encoding;
 use catena_wire::meta::*;
 use catena_wire::{Scope, Volumes};
@@ -26,7 +28,7 @@ enum Step {
     Call(u8, Operation),
     CallReleasing(u8, Release, Operation),
     Retry(u8, u64, Operation),
-    Acquire(u8, InodeId, Want),
+    Acquire(u8, InodeId, Want, Unsynced),
     Commit(u8, InodeId, Epoch, Range<u64>, AfterCommit),
     /// Orders a record that the client writes to the chains itself, of this many times 64 KiB and one byte.
     OrderDirect(u8, InodeId, u8),
@@ -61,6 +63,10 @@ enum Step {
     Write(u8, InodeId, u8, u8, AfterCommit),
     /// Makes up to 255 directories, each inside the last and with the longest name.
     Nest(u8, InodeId, u8),
+    /// Tells meta that an owner will write again, and has another client sync the file.
+    ResumeAndSync(u8, InodeId, Unsynced),
+    /// Collects a page of garbage in a cluster of this many chains, and asks whether the sweep may delete a chunk.
+    Collect(u8, ChainId, ChunkId),
 }
 
 #[derive(Deserialize)]
@@ -144,6 +150,7 @@ pub fn play(input: &[u8]) -> Vec<Vec<u8>> {
     while let Some(step) = rig.source.next() {
         rig.take(step);
         rig.settle();
+        rig.volume.usage();
     }
     drop(rig.volume.garbage(Default::default(), 100));
     elect(&rig.store, rig.term + 1, rig.now);
@@ -239,12 +246,9 @@ impl Rig<'_> {
                 self.call(client, None, vec![release], operation)
             }
             Step::Retry(client, sequence, operation) => self.call(client, Some(sequence), vec![], operation),
-            Step::Acquire(client, inode, want) => self.call(
-                client,
-                None,
-                vec![],
-                Operation::Acquire { inode, want, unsynced: Default::default() },
-            ),
+            Step::Acquire(client, inode, want, unsynced) => {
+                self.call(client, None, vec![], Operation::Acquire { inode, want, unsynced })
+            }
             Step::Commit(client, inode, epoch, bytes, then) => {
                 let run = Run { indexes: indexes(&bytes), generation: epoch.0, stripe: stripe() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
@@ -320,6 +324,20 @@ impl Rig<'_> {
                 self.settle();
                 parent = self.peer(client).described;
             }),
+            Step::ResumeAndSync(client, inode, unsynced) => {
+                let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
+                self.complete(client, Operation::ResumeWriting { inode, epoch, unsynced });
+                let sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: false };
+                self.call(client % CLIENTS + 1, None, vec![], sync);
+            }
+            Step::Collect(chains, chain, chunk) => {
+                self.volume.record_chain_count(chains.into());
+                let mut page = self.volume.garbage(Default::default(), 20);
+                page.chunks.sort_unstable();
+                self.volume.collected(&page.chunks);
+                page.large.into_iter().for_each(|(number, _)| self.volume.collected_large(number));
+                self.volume.is_garbage(chain, chunk);
+            }
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
                 self.term += 1;
