@@ -11,12 +11,20 @@ for this reason, but directories do not.
 **Fix.** Once another host has changed an inode's owners or mode, the mount repeats the kernel's check against the present mode, for every lookup,
 open, truncate by name, use of an extended attribute and change to a directory. It takes the caller's groups and capabilities from `/proc`.
 
-The same short race remains where the kernel sends no request after its check (`access`, `chdir`), and for a caller in another
-PID namespace if the new mode lets in the inode's group, because that caller's groups cannot be seen. Invalidating the kernel's attributes is no cure.
-`fuse_reverse_inval_inode` makes the kernel ignore the replies in flight, the new ones too, and keeps the old mode. Answering those with `ESTALE` would fail
-`fstat`, which sends the same request and is not repeated.
+`access` and `chdir` send no request after the kernel's check. So for ten seconds after such a change the mount looks at the system call behind a `GETATTR`,
+and fails that request with `EACCES` if the present mode forbids the call.
 
-**Cost.** For ten seconds after such a change, a caller in another PID namespace that is not root cannot use a capability to override the mode.
+The same short race remains in three cases:
 
-**Test.** `test_another_hosts_chmod_of_a_directory_applies_at_once` in `testing/regressions/test_hostile_users.py`, and for what remains
-`test_access_answers_by_the_mode_that_another_host_has_just_set`.
+- `access` for reading or writing a directory that the caller may still search. The same `GETATTR` is sent for a directory that is only on the way.
+- A hidden caller's `access` and `chdir`, and its other calls if the new mode lets in the inode's group, because its groups cannot be seen.
+- A call can be refused by the old mode after a `chmod` has allowed it.
+
+Invalidating the kernel's attributes is no cure. `fuse_reverse_inval_inode` makes the kernel ignore the replies in flight, the new ones too, and keeps the old mode.
+No notification sets a mode. The mount could make the kernel fetch the attributes by a `statx` of its own, but a process that crashed during that call could never exit.
+
+**Cost.** For ten seconds after such a change, a caller in another PID namespace that is not root cannot use a capability to override the mode,
+and other callers' `stat` of the inode can take an inspection.
+
+**Test.** `test_another_hosts_chmod_of_a_directory_applies_at_once` in `testing/regressions/test_hostile_users.py`, the two tests after it, and for what remains
+`test_access_goes_by_the_new_mode_of_a_directory_that_may_still_be_searched`.

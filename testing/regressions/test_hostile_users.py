@@ -67,8 +67,8 @@ def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(
         expect(growth < 100, f"meta's memory has grown by {growth} MiB")
 
 
-def race_with_chmod(lab, call):
-    """Whether `call(descriptor)` ever works for a user after another host's `chmod 700` of the directory."""
+def race_with_chmod(lab, call, modes=(0o755, 0o700)):
+    """Whether `call(descriptor)` ever works for a user after another host's `chmod` to the second mode."""
     lab.up()
     here, there = lab.paths("directory")
     there.mkdir()
@@ -95,10 +95,10 @@ def race_with_chmod(lab, call):
         in_process(apply_old_answers_late)
     end = time.monotonic() + 25
     while time.monotonic() < end:
-        there.chmod(0o755)
+        there.chmod(modes[0])
         os.fstat(directory)
         time.sleep(0.003)
-        there.chmod(0o700)
+        there.chmod(modes[1])
         if works_for_user():
             return True
     return False
@@ -111,12 +111,21 @@ def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
     expect(not opened, "a user opened a file after chmod 700 of its directory had returned")
 
 
-@known_issue("old-mode-is-used-after-chmod", sometimes=True)
-def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
-    def may_search(directory):
-        return os.access(f"/proc/self/fd/{directory}", os.X_OK, effective_ids=True)
+def may_use(mode):
+    return lambda directory: os.access(f"/proc/self/fd/{directory}", mode, effective_ids=True)
 
-    expect(not race_with_chmod(lab, may_search), "access went by the old mode")
+
+def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
+    expect(not race_with_chmod(lab, may_use(os.X_OK)), "access went by the old mode")
+
+
+def test_fchdir_goes_by_the_mode_that_another_host_has_just_set(lab):
+    expect(not race_with_chmod(lab, os.fchdir), "fchdir went by the old mode")
+
+
+@known_issue("old-mode-is-used-after-chmod", sometimes=True)
+def test_access_goes_by_the_new_mode_of_a_directory_that_may_still_be_searched(lab):
+    expect(not race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755)), "access went by the old mode")
 
 
 def test_a_former_owner_cannot_label_a_sticky_directory(lab):

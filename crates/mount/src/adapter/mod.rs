@@ -239,6 +239,7 @@ impl Adapter {
                 // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
                 client.await_current_pages(inode).errno()?;
                 self.nodes.note_owners(node, &found);
+                self.check_getattr(node, header, &found)?;
                 self.last_directories.note_getattr(header.pid, node, &found);
                 Ok(if client.is_immutable(inode) {
                     immutable::attr_reply(found)

@@ -6,14 +6,14 @@
 
 use std::time::{Duration, Instant};
 
-use catena_client::{Kind, Owners, Ownership};
+use catena_client::{Attributes, Kind, Owners, Ownership};
 use rustix::io::{Errno, Result};
 use rustix::thread::CapabilitySet;
 
 use super::names::STICKY;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, OpenIn, SetattrIn, opcode, set};
-use crate::fuse::caller::{self, Rights};
+use crate::fuse::caller::{self, Rights, SystemCall};
 use crate::fuse::{Arguments, Request};
 
 const READ: u16 = 4;
@@ -21,9 +21,9 @@ const WRITE: u16 = 2;
 const SEARCH: u16 = 1;
 /// Marks the `open` of a program, which needs no permission to read.
 const OPEN_FOR_EXEC: i32 = 0x20;
-/// A hidden caller may have capabilities, so it is held to the mode bits only for this long after a change. The kernel
-/// can use the old mode only in calls that were under way when the mount first saw the new one.
-const MAX_HIDDEN_CHECK_TIME: Duration = Duration::from_secs(10);
+/// The kernel can use the old mode only in calls that were under way when the mount first saw the new one. So a hidden
+/// caller, which may have capabilities, is held to the mode bits only for this long, and so is a `GETATTR`.
+const MAX_RACE_TIME: Duration = Duration::from_secs(10);
 
 impl Adapter {
     pub(super) fn check_permissions(&self, node: u64, request: &Request) -> Result<()> {
@@ -55,6 +55,24 @@ impl Adapter {
             _ => return Ok(()),
         };
         self.check_mode(node, header, needed)
+    }
+
+    /// `access` and `chdir` send nothing after the `GETATTR` for the kernel's check, so that request must fail instead.
+    pub(super) fn check_getattr(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
+        let changed_at = self.nodes.access_changed_at(node).filter(|it| it.elapsed() <= MAX_RACE_TIME);
+        let Some(changed_at) = changed_at else { return Ok(()) };
+        let Attributes { kind, uid, gid, permissions, .. } = *found;
+        let present = Ownership { kind, uid, gid, permissions };
+        let allows = |needed| is_allowed(header, (present, changed_at), needed);
+        // A directory that may be searched may be only on the way to the inode in question.
+        let may_pass = || kind == Kind::Directory && allows(SEARCH);
+        if header.uid == 0 || caller::is_in_other_namespace(header.pid) || may_pass() {
+            return Ok(());
+        }
+        match self.inspections.run(header, move || caller::system_call(header.pid)) {
+            Some(SystemCall::PermissionCheck { needed, .. }) if !allows(needed) => Err(Errno::ACCESS),
+            _ => Ok(()),
+        }
     }
 
     /// Only the attributes under `user.` go by the mode. On a sticky directory only the owner may change them, which the
@@ -91,22 +109,27 @@ impl Adapter {
     }
 
     fn check_mode(&self, node: u64, header: InHeader, needed: u16) -> Result<()> {
-        let Some((present, changed_at)) = self.if_changed(node)? else { return Ok(()) };
-        let allows = |shift: u16| present.permissions >> shift & needed == needed;
-        let Ownership { uid, gid, .. } = present;
-        let (as_member, as_stranger) =
-            if header.uid == uid { (allows(6), allows(6)) } else { (allows(3), allows(0)) };
-        if as_member && (as_stranger || header.gid == gid) {
-            return Ok(());
+        match self.if_changed(node)? {
+            Some(changed) if !is_allowed(header, changed, needed) => Err(Errno::ACCESS),
+            _ => Ok(()),
         }
-        let is_allowed = match caller::rights(header, Owners { uid, gid }) {
-            Some(Rights { groups, capabilities }) => {
-                (if groups.contains(&gid) { as_member } else { as_stranger })
-                    || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
-                    || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH))
-            }
-            None => as_member || as_stranger || changed_at.elapsed() > MAX_HIDDEN_CHECK_TIME,
-        };
-        if is_allowed { Ok(()) } else { Err(Errno::ACCESS) }
+    }
+}
+
+fn is_allowed(header: InHeader, (present, changed_at): (Ownership, Instant), needed: u16) -> bool {
+    let allows = |shift: u16| present.permissions >> shift & needed == needed;
+    let Ownership { uid, gid, .. } = present;
+    let (as_member, as_stranger) =
+        if header.uid == uid { (allows(6), allows(6)) } else { (allows(3), allows(0)) };
+    if as_member && (as_stranger || header.gid == gid) {
+        return true;
+    }
+    match caller::rights(header, Owners { uid, gid }) {
+        Some(Rights { groups, capabilities }) => {
+            (if groups.contains(&gid) { as_member } else { as_stranger })
+                || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
+                || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH))
+        }
+        None => as_member || as_stranger || changed_at.elapsed() > MAX_RACE_TIME,
     }
 }
