@@ -6,19 +6,31 @@
 on the same host was enough.
 
 **Cause.** The kernel pins a read's buffer, and copies the reply into those pages later. `invalidate_inode_pages2` takes even a pinned page
-out of the file. The mount had pages dropped at every `open`, and at every change of the modification time.
+out of the file. The mount had pages dropped at every `open`, and at every change of the modification time. Another host's use of the file
+still drops them, and so does another `mmap` on this host.
 
 **Fix.** Pages are no longer dropped at an `open` or a `stat`. After a drop or a write-back, the mount inspects each thread's next read. If
-its buffer is in a mapping whose pages have been dropped meanwhile, the read fails with `EINTR` and can be repeated. No drop begins between
-that check and the reply.
+its buffer is in a mapping whose pages have been dropped meanwhile, the read fails with `EINTR` and can be repeated.
+
+A hidden caller's read, or an asynchronous one, cannot be inspected. But a pin marks the page as modified, so a drop must first write it back.
+The mount holds that write-back until the reads in progress have been answered, and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`).
+If the page is unchanged, a read may still be pinning, so page reads are first let finish. A read that outlasts the hold (5 s, or the lease) fails
+with `EINTR`, but only if as many unchanged pages as it fills have been written back. The code is `mount/src/kernel/pinned_pages.rs`.
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's
-`/proc/PID/maps`.
+`/proc/PID/maps`. A write-back can wait 10 ms if a page is unchanged, and up to 5 s for a hidden caller's stalled read of any file. Short needless holds take at most
+a fifth of a drop's time. A drop that meets an unchanged page can let another 34 MiB of pages be read, and must drop those too.
 
-**What remains.** The bytes are still lost if the pages are dropped during a read that the mount cannot inspect: a hidden caller's, an
-asynchronous one, or an `O_DIRECT` read from another file system. Another host's use of the file drops them, and so does another `mmap` on
-this host. `struct fuse_read_in` has no address, and nothing tells the mount of a pin. Refusing every read that overlaps a drop would fail
-unrelated programs, and would still miss a drop between the pin and the request.
+**What remains.** `struct fuse_read_in` has no address, and nothing tells the mount of a pin. So the bytes can still be lost in a drop:
 
-**Test.** The four `test_a_read_into_a_mapping_*` cases and `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` in
-`testing/regressions/test_mapped_stores.py`. The hidden caller's case is expected to fail.
+- if the read is an `O_DIRECT` read of another file system, of which the mount hears nothing;
+- if a hidden or asynchronous read is still pinning its buffer when the hold ends. One thread that filled 32 MiB beside another host's constant reads
+  lost a few pages in 3 runs of 16, and used to in most runs. With four threads, most runs still lose pages;
+- if such a read begins in the pause after a needless hold, or stalls for over 5 s with a buffer that was already modified;
+- for any such read before Linux 6.16, which can drop a page before its write-back has been answered.
+
+Refusing every read that overlaps a drop would fail unrelated programs.
+
+**Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.
+`test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop` is expected to fail, and sometimes the hidden caller's case of
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.

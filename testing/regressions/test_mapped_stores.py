@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import re
 import signal
 import struct
 import time
@@ -13,6 +14,7 @@ import pytest
 from harness import (
     MIB,
     PAGE,
+    AsyncIo,
     Mapping,
     attempt,
     checked,
@@ -396,7 +398,20 @@ def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):
     expect(set(synced) == {None}, f"fsync gives {set(synced)}")
 
 
-def read_slowly_into_a_mapping(lab, meanwhile, may_be_refused=False):
+def read_into(descriptor, mapping, offset, length, caller):
+    if caller == "asynchronous":
+        buffer = (ctypes.c_char * length).from_address(mapping.address + offset)
+        return AsyncIo(AsyncIo.READ, descriptor, buffer, offset).wait()
+    return checked(libc.pread(descriptor, mapping.address + offset, length, offset))
+
+
+def start_for(lab, caller):
+    if caller != "visible" and tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16):
+        pytest.skip("the kernel drops a page before its write-back has been answered")
+    lab.up(hidden_callers=caller == "hidden")
+
+
+def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=False, seconds=1):
     data = os.urandom(MIB)
     write_file(lab.path(1, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -404,15 +419,15 @@ def read_slowly_into_a_mapping(lab, meanwhile, may_be_refused=False):
     array = Mapping(target, MIB)
     array.load(0, MIB)
     lab.each("pause", *lab.servers())
-    read = in_thread(libc.pread, source, array.address, MIB, 0)
+    read = in_thread(read_into, source, array, 0, MIB, caller)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
-    other_call = in_thread(meanwhile).settle(1)
+    other_call = in_thread(meanwhile)
+    other_call.has_ended(seconds)
     lab.each("resume", *lab.servers())
     other_call.result()
-    count = read.result()
-    if count == -1 and may_be_refused:
-        count = libc.pread(source, array.address, MIB, 0)
-        expect(count == MIB, "a refused read cannot be repeated")
+    count = read.outcome()
+    if isinstance(count, InterruptedError) and may_be_refused:
+        count = attempt(read_into, source, array, 0, MIB, caller)
     expect(count == MIB, f"the read gives {count}")
     array.sync()
     expect(read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
@@ -425,20 +440,59 @@ def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
 
 
 @pytest.mark.parametrize(
-    "caller", ["visible", pytest.param("hidden", marks=known_issue("read-into-a-mapping-loses-the-bytes"))]
+    "caller, seconds", [("visible", 1), ("hidden", 1), ("asynchronous", 1), ("hidden", 7)]
 )
-def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
-    read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), may_be_refused=True)
+def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller, seconds):
+    start_for(lab, caller)
+    read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), caller, True, seconds)
 
 
-def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab):
-    lab.up()
-    read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), may_be_refused=True)
+@pytest.mark.parametrize("caller", ["visible", "hidden", "asynchronous"])
+def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller):
+    start_for(lab, caller)
+    read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
-    lab.up()
+def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
+    lab.up(hidden_callers=True)
+    write_file(lab.path(1, "source"), b"s" * MIB)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, MIB)
+    Mapping(target, MIB).store(0, bytes(PAGE) + b"x" * (MIB - PAGE))
+    lab.each("pause", *lab.servers())
+    buffer = ctypes.create_string_buffer(MIB)
+    read = in_thread(libc.pread, source, ctypes.addressof(buffer), MIB, 0)
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
+    in_thread(Mapping, target, PAGE).has_ended(7)
+    lab.each("resume", *lab.servers())
+    expect(read.outcome() == MIB and buffer.raw == b"s" * MIB, f"the read gives {read.outcome()}")
+
+
+@known_issue("read-into-a-mapping-loses-the-bytes")
+def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab):
+    lab.up(mounts=3)  # The third mount stands for that file system.
+    write_file(lab.path(1, "source"), b"s" * MIB)
+    source, target = os.open(lab.path(2, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, MIB)
+    array = Mapping(target, MIB)
+    lab.each("pause", *lab.servers())
+    read = in_thread(read_into, source, array, 0, MIB, "visible")
+    wait_until(lambda: calls_in_progress(lab, "mount-2"), "the read waits")
+    in_thread(Mapping, target, PAGE).has_ended(7)
+    lab.each("resume", *lab.servers())
+    if read.outcome() == MIB and attempt(array.sync) is None:
+        expect(read_file(lab.path(1, "array")) == b"s" * MIB, "the bytes that were read are gone")
+
+
+@pytest.mark.parametrize(
+    "caller",
+    [
+        "visible",
+        pytest.param("hidden", marks=known_issue("read-into-a-mapping-loses-the-bytes", sometimes=True)),
+    ],
+)
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
+    start_for(lab, caller)
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))

@@ -69,6 +69,11 @@ impl Invalidator {
         }
     }
 
+    /// Ends the present round of each [`Self::wait_for_drop`].
+    pub fn wake_waiters(&self) {
+        self.finished.notify_all();
+    }
+
     pub fn drop_pages(self: &Arc<Self>, inode: InodeId, is_stale: bool) {
         let mut unfinished = self.unfinished.lock();
         let drops = unfinished.entry(inode).or_default();

@@ -13,6 +13,8 @@
 //! - A page read that has not finished when a drop begins starts again under the next lease. The drop goes around it.
 //! - A write-back does not wait for ownership during a drop. It is answered first, and applied later.
 //!
+//! While the cache holds up a drop, it can [have page reads admitted](Client::finish_page_reads). The drop is then repeated.
+//!
 //! A lease can also be lost: it runs out, meta revokes it, or the drop takes too long. The pages are then *stale*
 //! until a drop in the background has finished.
 
@@ -45,6 +47,13 @@ const MAX_DROP_TIME: Duration = Duration::from_secs(60);
 const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
+/// A run of page reads has ended once none has come for this long.
+const END_OF_RUN: Duration = Duration::from_millis(10);
+/// A run is waited for until it has had the pages of the longest `read`, with their read-ahead, or for this long.
+const MAX_RUN_BYTES: u64 = 17 << 20;
+const MAX_RUN_TIME: Duration = Duration::from_secs(2);
+/// How often one drop admits page reads. It would never end beside a program that keeps storing.
+const MAX_ADMISSIONS: u32 = 2;
 
 /// What this client knows of one file's pages.
 #[derive(Default)]
@@ -53,6 +62,13 @@ pub(crate) struct Pages {
     pub may_exist: bool,
     /// Counts the drops that have begun.
     drops: u64,
+    /// Of those, the ones that only repeat an unfinished drop.
+    repeated_drops: u64,
+    /// Whether page reads are admitted in spite of a drop, and how often that drop has done so.
+    is_admitting: bool,
+    admissions: u32,
+    /// Counts the bytes of the page reads that have got their lease.
+    bytes_read: u64,
     /// The page reads that have their lease, and when one last ended.
     readers: u32,
     last_read: Moment,
@@ -72,6 +88,10 @@ impl Pages {
     pub fn are_leaving(&self) -> bool {
         self.leavers > 0
     }
+
+    fn first_drops(&self) -> u64 {
+        self.drops - self.repeated_drops
+    }
 }
 
 /// The right to give the cache the pages of one read. Keep it until they have been given.
@@ -81,6 +101,7 @@ pub struct PageLease {
     /// While it is held: [`Pages::drops`] and the time, when it was acquired.
     held: Option<(u64, Moment)>,
     max_awaited: Duration,
+    length: usize,
 }
 
 impl Client {
@@ -92,9 +113,40 @@ impl Client {
     }
 
     /// For a read whose bytes are kept as pages. The lease has yet to be acquired.
-    pub fn page_lease(&self, handle: Handle) -> Result<PageLease> {
+    pub fn page_lease(&self, handle: Handle, length: usize) -> Result<PageLease> {
         let file = self.core.handles.get(handle)?;
-        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED })
+        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED, length })
+    }
+
+    /// Waits until the present run of page reads has ended. If they are waiting for a drop, they are admitted meanwhile,
+    /// and this returns true. That is safe because the lease stays until the drop has been repeated.
+    pub fn finish_page_reads(&self, inode: InodeId) -> bool {
+        let Some(inode) = self.core.inodes.get(inode) else { return false };
+        let (invalidator, state) = (&self.core.inodes.invalidator, &mut inode.state.lock());
+        let admits = invalidator.is_dropping(inode.id);
+        if admits {
+            if state.pages.is_admitting || state.pages.admissions == MAX_ADMISSIONS {
+                return false;
+            }
+            state.pages.is_admitting = true;
+            state.pages.admissions += 1;
+            inode.changed.notify_all();
+            invalidator.wake_waiters();
+        }
+        let (began, bytes_before) = (Moment::now(), state.pages.bytes_read);
+        while state.covers_pages()
+            && (state.pages.readers > 0 || Moment::now() < state.pages.last_read.max(began) + END_OF_RUN)
+            && state.pages.bytes_read - bytes_before < MAX_RUN_BYTES
+            && Moment::now() < began + MAX_RUN_TIME
+        {
+            Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
+        }
+        if admits {
+            state.pages.is_admitting = false;
+            state.pages.repeated_drops += u64::from(state.pages.may_exist);
+            state.drop_pages(false);
+        }
+        admits
     }
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
@@ -160,6 +212,7 @@ impl PageLease {
         let (pages, now) = (&mut state.pages, Moment::now());
         pages.may_exist = true;
         pages.readers += 1;
+        pages.bytes_read += self.length as u64;
         pages.readers_awaited_until = pages.readers_awaited_until.max(now + awaited);
         self.held = Some((pages.drops, now));
         Ok(state.attributes.size)
@@ -211,6 +264,10 @@ impl State {
         }
     }
 
+    fn admits_page_reads(&self) -> bool {
+        self.pages.is_admitting && self.covers_pages() && !self.is_mode_ending()
+    }
+
     /// Whether no other host can have written the file since its pages were read.
     pub fn covers_pages(&self) -> bool {
         matches!(self.mode, LeaseMode::Cached | LeaseMode::Owned(_)) && !self.invalidator.is_stale(self.id)
@@ -224,8 +281,10 @@ impl Core {
         inodes.iter().for_each(|inode| inode.state.lock().drop_pages(false));
         for inode in inodes {
             // A later drop means that pages were read again, and so that this one has finished.
-            let drops = inode.state.lock().pages.drops;
-            while self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().pages.drops == drops {
+            let drops = inode.state.lock().pages.first_drops();
+            while self.inodes.invalidator.is_dropping(inode.id)
+                && inode.state.lock().pages.first_drops() == drops
+            {
                 self.inodes.invalidator.wait_for_drop(inode.id)?;
             }
         }
@@ -237,13 +296,17 @@ impl Core {
         let invalidator = &self.inodes.invalidator;
         // The drop may be waiting for a request that the kernel can send only after this read.
         let drop_awaited_until = Moment::now() + MAX_DROP_TIME;
-        let is_closed = |state: &State| state.pages.closes_at.is_some_and(|at| Moment::now() >= at);
+        let is_closed = |state: &State| {
+            !state.admits_page_reads() && state.pages.closes_at.is_some_and(|at| Moment::now() >= at)
+        };
         loop {
             inode.wait_while(state, is_closed)?;
             inode.await_write_backs(state)?;
             let want = state.want_for_pages();
             if self.refuses_pages.load(SeqCst) {
                 return Err(Error::stopped());
+            } else if state.admits_page_reads() && inode.session.allows_pages() {
+                return Ok(());
             } else if invalidator.is_dropping(inode.id) && Moment::now() < drop_awaited_until {
                 Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
             } else if state.is_mode_ending() {
@@ -260,6 +323,7 @@ impl Core {
             } else if !inode.session.allows_pages() {
                 inode.wait_while(state, |_| !inode.session.allows_pages())?;
             } else if !is_closed(state) {
+                state.pages.admissions = 0;
                 return Ok(());
             }
         }
@@ -303,7 +367,7 @@ impl Core {
         let mut write_backs = state.write_backs.latest();
         state.drop_pages(false);
         inode.changed.notify_all();
-        while invalidator.is_dropping(inode.id) {
+        while invalidator.is_dropping(inode.id) || state.pages.is_admitting {
             if std::mem::replace(&mut write_backs, state.write_backs.latest()) != write_backs {
                 began = Moment::now();
             }

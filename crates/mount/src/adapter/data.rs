@@ -14,7 +14,6 @@ use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{Arguments, caller};
-use crate::kernel::baselines;
 use crate::kernel::read_buffers::BufferDropped;
 use crate::kernel::refusals::WriteId;
 use crate::kernel::write_kind::Received;
@@ -100,14 +99,32 @@ impl Adapter {
     ) -> Result<Answer> {
         let (buffers, thread) = (&self.files.read_buffers, header.pid);
         let arrived_at = buffers.clock();
-        let filled = self.read(node, header, request, call, memory)?;
-        if request.transfer_flags & abi::READ_LOCKOWNER == 0 || caller::is_in_other_namespace(thread) {
-            return Ok(Answer::Read { filled, _permit: None });
+        if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
+            let filled = self.read(node, header, request, call, memory)?;
+            return Ok(Answer::Read { filled, _permit: None, _pinned: None });
         }
+        self.write_back_aliases(node, &request);
+        let pinned = self.pinned_pages.begin_read(header, request.size as usize);
+        let filled = self.read(node, header, request, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
         let find = move || CallerMemory::new(thread).mapped_buffer(header.node, bytes);
-        let permit = buffers.admit(thread, arrived_at, || self.inspections.run(header, find));
-        Ok(Answer::Read { filled, _permit: permit.map_err(|BufferDropped| Errno::INTR)? })
+        let _permit = if caller::is_in_other_namespace(thread) {
+            None
+        } else {
+            let inspect = || self.inspections.run(header, find);
+            buffers.admit(thread, arrived_at, inspect).map_err(|BufferDropped| Errno::INTR)?
+        };
+        if !pinned.may_reply(&filled.parts) {
+            return Err(Errno::INTR);
+        }
+        Ok(Answer::Read { filled, _permit, _pinned: Some(pinned) })
+    }
+
+    /// Call before a direct read.
+    fn write_back_aliases(&self, node: u64, read: &TransferIn) {
+        let (inode, bytes) =
+            (self.nodes.inode(node), read.offset..read.offset.saturating_add(read.size.into()));
+        self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
     }
 
     fn read(
@@ -127,7 +144,6 @@ impl Adapter {
         let (inode, bytes) =
             (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
         if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
-            self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
             return read(if request.flags & libc::O_DIRECT == 0 {
                 ReadKind::Buffered
             } else {
@@ -138,7 +154,7 @@ impl Adapter {
             return read(ReadKind::PageCache);
         }
         self.windows.note_page_read(node, bytes.clone());
-        let mut lease = self.client.page_lease(handle).errno()?;
+        let mut lease = self.client.page_lease(handle, length).errno()?;
         let filled = loop {
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
             let filled = self.files.read_pages(inode, node, bytes.clone(), &interrupt, || {
@@ -164,19 +180,6 @@ impl Adapter {
             self.baselines.record(inode, node, request.offset, &filled.joined());
         }
         Ok(filled)
-    }
-
-    /// Writes the bytes that mappings have changed in `pages`, and no others.
-    fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
-        let inode = self.nodes.inode(node);
-        self.files.read_buffers.note_write_back();
-        let known = self.baselines.of(inode, node, offset, pages.len());
-        let stored = pages.to_vec();
-        let merge =
-            move |present: &mut [u8], has_rivals| baselines::merge(&known, &stored, present, has_rivals);
-        self.client.write_back(handle, offset, pages.len(), Box::new(merge)).errno()?;
-        self.baselines.record(inode, node, offset, pages);
-        Ok(())
     }
 
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
@@ -333,6 +336,7 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
+            self.write_back_aliases(node, &piece);
             let step = self.read(node, header, piece, call, memory).and_then(|filled| {
                 let buffer = &filled.joined();
                 let write =

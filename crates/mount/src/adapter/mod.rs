@@ -17,6 +17,7 @@ mod permissions;
 mod recovery;
 mod snapshots;
 mod truncate;
+mod write_backs;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -36,12 +37,13 @@ use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
 };
-use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request};
+use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals};
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
 use crate::kernel::lease_waits::LeaseWaits;
 use crate::kernel::nodes::Nodes;
+use crate::kernel::pinned_pages::{PinnedPages, PinnedRead};
 use crate::kernel::read_buffers::ReplyPermit;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
@@ -65,6 +67,8 @@ pub struct Adapter {
     inspections: Inspections,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
+    pinned_pages: Arc<PinnedPages>,
+    retrievals: Retrievals,
     lock_waiters: AtomicUsize,
     records: Records,
     growth: Arc<Growth>,
@@ -76,7 +80,7 @@ pub struct Adapter {
 /// The body of a successful reply.
 pub enum Answer {
     Small(Vec<u8>),
-    Read { filled: ReadData, _permit: Option<ReplyPermit> },
+    Read { filled: ReadData, _permit: Option<ReplyPermit>, _pinned: Option<PinnedRead> },
 }
 
 impl Answer {
@@ -120,6 +124,8 @@ impl Adapter {
             inspections: Inspections::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
+            pinned_pages: Arc::default(),
+            retrievals: Retrievals::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };
@@ -141,6 +147,9 @@ impl Adapter {
         memory: &Memory,
         reply_early: &dyn Fn(&[u8]),
     ) -> Result<Option<Answer>> {
+        if request.header.opcode == opcode::NOTIFY_REPLY {
+            return self.retrievals.deliver(request).map(|()| None);
+        }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
         self.check_permissions(node, &request)?;

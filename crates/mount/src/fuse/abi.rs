@@ -46,6 +46,7 @@ pub mod opcode {
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
     pub const IOCTL: u32 = 39;
+    pub const NOTIFY_REPLY: u32 = 41;
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
@@ -93,6 +94,7 @@ pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 pub const NOTIFY_INVAL_INODE: i32 = 2;
 pub const NOTIFY_STORE: i32 = 4;
+pub const NOTIFY_RETRIEVE: i32 = 5;
 
 /// Declares structures without padding, and checks each one's size against the kernel's.
 macro_rules! structures {
@@ -119,6 +121,8 @@ structures! {
     ForgetOne = 16 { node: u64, lookups: u64 }
     InvalInodeOut = 24 { node: u64, offset: i64, length: i64 }
     StoreOut = 24 { node: u64, offset: u64, size: u32, _pad: u32 }
+    RetrieveOut = 32 { unique: u64, node: u64, offset: u64, size: u32, _pad: u32 }
+    RetrieveIn = 40 { _handle: u64, _offset: u64, size: u32, _unused: [u32; 5] }
 
     Attr = 88 {
         inode: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,

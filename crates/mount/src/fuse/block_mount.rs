@@ -62,9 +62,10 @@ impl LoopDevice {
 /// For the supervisor and for each serving process.
 pub fn prepare_for_syncfs() -> Result<()> {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().ok());
-    let version = numbers.next().flatten().zip(numbers.next().flatten());
-    ensure!(version >= Some(MIN_KERNEL), "--syncfs needs Linux 6.18 or later, and this is {release}");
+    ensure!(
+        super::is_linux_at_least(MIN_KERNEL),
+        "--syncfs needs Linux 6.18 or later, and this is {release}"
+    );
     // The last process of a mount namespace otherwise unmounts before the kernel has closed its files.
     hold_until_exit(Path::new("/proc/self/ns/mnt")).context("cannot open the mount namespace")
 }

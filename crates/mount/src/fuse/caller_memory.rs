@@ -213,6 +213,17 @@ impl CallerMemory {
         (!found.inodes.is_empty()).then_some(found)
     }
 
+    /// Whether a read of this thread's could have its buffer in a mapping of `inode`, and [`Self::mapped_buffer`] not find it.
+    pub fn may_fill_unseen(&self, inode: u64) -> Option<bool> {
+        if matches!(caller::system_call(self.thread), Some(SystemCall::Read { .. })) {
+            return Some(false);
+        }
+        let (maps, inode) = (std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?, inode.to_string());
+        let is_of_inode = |line: &str| line.split(' ').nth(4) == Some(&inode);
+        // A thread that has ended shows no mappings.
+        Some(maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_of_inode))
+    }
+
     /// The path at `address`, without its closing zero.
     pub fn path(&self, address: u64) -> Option<Vec<u8>> {
         let mut path = vec![0; libc::PATH_MAX as usize];

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::abi::capability::*;
-use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, StoreOut, opcode};
+use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode};
 use super::slots::Slot;
 use super::{Request, reply_memory};
 
@@ -213,6 +213,11 @@ impl Device {
         unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) };
     }
 
+    /// Has the kernel send cached bytes in a request with the number `unique`. This waits for no page.
+    pub fn retrieve(&self, unique: u64, node: u64, offset: u64, size: u32) -> Result<()> {
+        self.send(0, abi::NOTIFY_RETRIEVE, RetrieveOut { unique, node, offset, size, _pad: 0 }.as_bytes())
+    }
+
     /// Whether the kernel has the node in its inode cache. Storing no bytes changes nothing.
     pub fn has_node(&self, node: u64) -> bool {
         let nothing = StoreOut { node, offset: 0, size: 0, _pad: 0 };
@@ -235,6 +240,12 @@ impl Device {
         let slices = Vec::from_iter([header.as_bytes()].into_iter().chain(parts).map(IoSlice::new));
         rustix::io::writev(&self.descriptor, &slices).map(drop)
     }
+}
+
+pub fn is_linux_at_least(version: (u32, u32)) -> bool {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse().ok());
+    numbers.next().zip(numbers.next()) >= Some(version)
 }
 
 /// The `fs.fuse.max_pages_limit` at which a 16 MiB read or write arrives as one request. A buffer that does not start

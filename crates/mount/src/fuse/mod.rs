@@ -12,16 +12,19 @@ mod mount_point;
 mod read_ahead;
 pub mod reply_memory;
 mod request;
+mod retrievals;
 pub mod slots;
 mod thread_state;
 
 pub use block_mount::prepare_for_syncfs;
 pub use deadline::{until_blocked, with_deadline};
 pub use device::{
-    Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, wanted_pages,
+    Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, is_linux_at_least,
+    wanted_pages,
 };
 pub use inspections::Inspections;
 pub use mapped_nodes::MappedNodes;
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};
+pub use retrievals::Retrievals;

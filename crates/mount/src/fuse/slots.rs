@@ -54,7 +54,8 @@ impl Slot {
     /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].
     pub fn reclaim(&self, device: &Device) -> Option<Request<'_>> {
         let request = Request::parse(self.bytes).ok()?;
-        let takes_reply = !matches!(request.header.opcode, 0 | FORGET | BATCH_FORGET | INTERRUPT);
+        let takes_reply =
+            !matches!(request.header.opcode, 0 | FORGET | BATCH_FORGET | INTERRUPT | NOTIFY_REPLY);
         (takes_reply && device.reclaim(request.header.unique)).then_some(request)
     }
 

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use rustix::param::page_size;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::pinned_pages::ReadEnd;
 use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};
 
 /// The longest number that programs store with one instruction.
@@ -368,7 +369,25 @@ pub fn merge(
         .try_for_each(|(baseline, (page, present))| baseline.merge(page, present, has_rivals))
 }
 
+/// How many of `pages` are as the kernel got them, or are so from the end of a read on. `read_ends` has the last bytes
+/// of the latest reads.
+pub fn count_unchanged(baselines: &[Baseline], pages: &[u8], read_ends: &[ReadEnd]) -> usize {
+    let pairs = baselines.iter().zip(pages.chunks(page_size()));
+    let is_unchanged = |baseline: &Baseline, page| {
+        baseline.hash == Some(hash_of(page)) || baseline.is_unchanged_after(page, read_ends)
+    };
+    pairs.filter(|(baseline, page)| is_unchanged(baseline, page)).count()
+}
+
 impl Baseline {
+    fn is_unchanged_after(&self, page: &[u8], read_ends: &[ReadEnd]) -> bool {
+        let Some(old) = self.page.as_ref().filter(|_| !read_ends.is_empty()) else { return false };
+        let last_changed = page.iter().zip(old.iter()).rposition(|(new, old)| new != old).unwrap_or(0);
+        let length = size_of::<ReadEnd>();
+        let around = last_changed.saturating_sub(length - 1)..(last_changed + length).min(page.len() - 1);
+        page[around].windows(length).any(|bytes| read_ends.iter().any(|end| end == bytes))
+    }
+
     fn merge(&self, page: &[u8], present: &mut [u8], has_rivals: bool) -> Result<(), &'static str> {
         let stored = &page[..present.len()];
         if self.hash == Some(hash_of(present)) {

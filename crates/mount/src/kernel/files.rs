@@ -388,6 +388,13 @@ impl Files {
         }
     }
 
+    /// As [`Self::drop_pages`], for a node's pages from `offset` on. They are waited for only briefly.
+    pub fn drop_pages_from(&self, node: u64, offset: u64) {
+        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
+        let bytes = offset.next_multiple_of(rustix::param::page_size() as u64)..u64::MAX;
+        with_deadline(move || page_reads.drop_other_pages(&device, node, &bytes));
+    }
+
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
     pub fn drop_all_pages(&self, node: u64) {
         self.while_dropping(node, || self.device.drop_pages(node));

@@ -11,6 +11,7 @@ pub(crate) mod files;
 pub(crate) mod lease_waits;
 pub(crate) mod nodes;
 mod page_reads;
+pub(crate) mod pinned_pages;
 pub(crate) mod read_buffers;
 pub(crate) mod records;
 pub(crate) mod refusals;

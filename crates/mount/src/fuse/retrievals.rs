@@ -1,0 +1,54 @@
+//! Fetches the bytes that the kernel has in a file's pages. They come as a request of their own, `FUSE_NOTIFY_REPLY`.
+
+use std::collections::HashMap;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
+
+use catena_types::Moment;
+use parking_lot::Mutex;
+use rustix::io::Result;
+
+use super::abi::RetrieveIn;
+use super::{Device, Request};
+
+/// A longer request would need memory from the budget for writes, which the write-back that asks may have used up.
+const MAX_BYTES: usize = 64 << 10;
+/// No request is received during a handover.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// The kernel's own requests have even numbers, far below this.
+const FIRST_NUMBER: u64 = 1 << 62;
+
+/// The retrievals that await their bytes, by number.
+#[derive(Default)]
+pub struct Retrievals(Mutex<HashMap<u64, SyncSender<Vec<u8>>>>);
+
+impl Retrievals {
+    /// Overwrites `pages` with the node's cached bytes from `offset` on, as far as they can be had.
+    pub fn refresh(&self, device: &Device, node: u64, offset: u64, pages: &mut [u8]) {
+        for (piece, offset) in pages.chunks_mut(MAX_BYTES).zip((offset..).step_by(MAX_BYTES)) {
+            let Some(bytes) = self.fetch(device, node, offset, piece.len()) else { return };
+            piece.iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
+        }
+    }
+
+    fn fetch(&self, device: &Device, node: u64, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let ((sender, bytes), mut waiting) = (sync_channel(1), self.0.lock());
+        // Numbers follow the clock, so that the answer to an earlier serving process is never taken for ours.
+        let first = FIRST_NUMBER + 2 * Moment::now().0.as_nanos() as u64;
+        let number = (first..).step_by(2).find(|number| !waiting.contains_key(number))?;
+        waiting.insert(number, sender);
+        drop(waiting);
+        let asked = device.retrieve(number, node, offset, length as u32);
+        let bytes = asked.ok().and_then(|()| bytes.recv_timeout(MAX_WAIT).ok());
+        self.0.lock().remove(&number);
+        bytes
+    }
+
+    /// Serves `FUSE_NOTIFY_REPLY`, which takes no reply.
+    pub fn deliver(&self, Request { header, mut arguments }: Request) -> Result<()> {
+        let RetrieveIn { size, .. } = arguments.take()?;
+        let bytes = arguments.bytes(size as usize)?.to_vec();
+        self.0.lock().get(&header.unique).inspect(|waiting| drop(waiting.try_send(bytes)));
+        Ok(())
+    }
+}
