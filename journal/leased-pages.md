@@ -27,7 +27,7 @@ because the stores were made first.
 A drop waits in the kernel for each page that is being read or written back.
 
 - A page read may be waiting for the very lease that the drop is giving back. The drop goes around it, and it starts again under the next lease.
-- Waiting page reads could fill the kernel's queue, so [their read-ahead is made to fail](bugs/read-ahead-blocks-a-drop-of-pages.md).
+- Waiting page reads could fill the kernel's queue, so [their read-ahead is made to fail](bugs/read-ahead-blocks-a-drop-of-pages.md), or is kept out of it.
 - A write-back may need ownership. During a drop it is queued, and answered [once other hosts' reads wait for it](bugs/read-after-munmap-misses-stores.md). It then counts as an unsynced write.
 - The kernel writes nothing back during a truncate, which itself gives the lease back. That drop is waited for only 0.25 s.
 

@@ -1,6 +1,6 @@
 # Read-ahead blocks a drop of pages, and so every page fault
 
-**Status:** partly fixed. **Kind:** hang. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** hang. **Area:** the kernel's cache.
 
 **How it showed.** A program called `madvise(MADV_WILLNEED)` for a few thousand records of a mapping while another host wrote the file. Its page
 faults never returned, and its pages stayed stale. This came with [the lease for pages](../leased-pages.md), and was never released.
@@ -12,11 +12,12 @@ send, and the drop waited for that page.
 read waits for a drop for longer than 60 s after the lease has gone back. A drop that a new read has stopped goes on from where it was. It used to start
 again, and so never ended beside a thread that asked for read-ahead without pause.
 
-**What remains.** A hidden caller's read of one page, or of an aligned power of two of pages, may be a page fault's own, which must not fail. If 1,536 of
-those wait, the other host's write takes 60 s, the mapping is stale for up to 60 s more, and the mount's page faults wait for both. The number is 256 on a
-mount whose supervisor is of the last release.
+A hidden caller's read of one page may be a page fault's own, which must not fail. So a mount in a PID namespace of its own, whose callers can all
+have the number 0, does not ask for `FUSE_ASYNC_READ`. Each thread then waits for its own read-ahead, which takes no place in the queue.
+That is agreed when the file system is mounted, so `catena remount` does not change it for a mount that an earlier release made.
 
-**Cost.** Pages whose read-ahead failed are read one at a time, unless they are dropped first.
+**Cost.** Pages whose read-ahead failed are read one at a time, unless they are dropped first. On a mount in a PID namespace of its own, read-ahead no longer overlaps
+with the program's work, and `MADV_WILLNEED` waits for its pages. MEASURE
 
-**Test.** `test_read_ahead_does_not_block_a_drop_of_pages` in `testing/regressions/test_stale_kernel_state.py`. Its case of single pages and a hidden
-caller is expected to fail. `test_endless_read_ahead_does_not_hold_up_another_hosts_writes` is in the same file.
+**Test.** `test_read_ahead_does_not_block_a_drop_of_pages` and `test_endless_read_ahead_does_not_hold_up_another_hosts_writes` in
+`testing/regressions/test_stale_kernel_state.py`.

@@ -109,7 +109,7 @@ def test_a_mapping_that_was_only_read_works_again_after_a_partition(lab):
         ("visible", 16),
         ("visible, after a rename", 16),
         ("hidden", 3),
-        pytest.param("hidden", 1, marks=known_issue("read-ahead-blocks-a-drop-of-pages", sometimes=True)),
+        ("hidden", 1),
     ],
 )
 def test_read_ahead_does_not_block_a_drop_of_pages(lab, caller, pages):

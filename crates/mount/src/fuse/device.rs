@@ -48,6 +48,18 @@ const WANTED: u64 = ASYNC_READ
     | INIT_EXT
     | DIRECT_IO_ALLOW_MMAP;
 
+/// The inode of the machine's first PID namespace, which contains every thread.
+const FIRST_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
+
+/// With `FUSE_ASYNC_READ`, read-ahead that waits for a drop can fill the kernel's queue, and so block that drop. The
+/// mount then [makes it fail](crate::kernel::lease_waits), but can tell it from a page fault only by the caller's thread.
+/// So where a caller can be outside the PID namespace, each thread waits for its own read-ahead, outside the queue.
+fn wanted_capabilities() -> u64 {
+    let sees_every_thread =
+        rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|it| it.st_ino == FIRST_PID_NAMESPACE);
+    if sees_every_thread { WANTED } else { WANTED & !ASYNC_READ }
+}
+
 /// An open `/dev/fuse` whose protocol has been negotiated.
 pub struct Device {
     descriptor: OwnedFd,
@@ -86,7 +98,7 @@ impl Device {
         );
         let extended = u64::from(offer.flags) & INIT_EXT != 0;
         let high_flags: u32 = if extended { arguments.take()? } else { 0 };
-        let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & WANTED;
+        let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & wanted_capabilities();
         let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
         warn_of_limits(agreed, pages);
         let minor = abi::MINOR.min(offer.minor);
