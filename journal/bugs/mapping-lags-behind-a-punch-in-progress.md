@@ -8,13 +8,14 @@ then loaded the old bytes through a mapping. `catena-test races` found it.
 **Cause.** The pages were dropped only at the end of the punch. A write had the same flaw, if a page was read again after the kernel's own
 drop.
 
-**Fix.** A punch or a write first drops its range, and page reads of that range take turns with it. The range is dropped again before the
-call returns.
+**Fix.** A punch or a write first drops its range, and page reads of that range take turns with it. A page read waits for as long as the change takes.
+A change waits only 2 s for a stalled page read, which then starts again. The range is dropped again before the call returns.
 
-**Cost.** A write to a mapped file waits for two drops.
+**Cost.** A write to a mapped file waits for two drops. While a write or a punch is stalled, so are this host's page faults in its range. For an append,
+that is the end of the file, and for a file with two sets of pages it is the whole file.
 
-**What remains.** To rule out a deadlock, neither side waits for more than 2 s. So if a punch or write stalls for longer, a page can be read
-under it. No load that begins after the call has returned is affected.
+**What remains.** A write waits only 1 s for its first drop, which may need the write's own memory for a write-back. The kernel has just dropped that range itself, so
+this matters only if threads read those pages again in between, one of them stores to a page, and that page's write-back stalls. No load that begins after the call has returned is affected.
 
-**Test.** None for what remains, which needs a page read to finish under a stalled change, and a load just before that change returns.
+**Test.** None for what remains, which needs page faults to finish between two steps of one system call. The tests in `mount/src/kernel/page_reads.rs` show a stalled change and a stalled read, and
 `test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole` in `testing/regressions/test_mapped_stores.py` shows the rest.

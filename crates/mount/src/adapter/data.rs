@@ -275,6 +275,7 @@ impl Adapter {
         let kernel_offset = KernelOffset { offset, expected_size, write_kind: &|| *write_kind };
         let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
         if is_ambiguous.get() {
+            self.files.end_change();
             // With the true size in the kernel, the next append comes at another offset than a plain write.
             let fetch = || self.client.getattr(InodeId(header.node)).errno();
             let true_size = self.files.getattr(node, header.pid, fetch)?.size;
@@ -296,7 +297,11 @@ impl Adapter {
             allocate()?;
         } else {
             let zeroed = request.offset..request.offset.saturating_add(request.length);
-            self.files.change_bytes(InodeId(header.node), node, zeroed, allocate)?;
+            self.files.change_bytes(InodeId(header.node), node, zeroed, || {
+                // The range can have more pages than are dropped in the time that a write is given.
+                self.files.drop_pages(InodeId(header.node));
+                allocate()
+            })?;
             // The kernel is about to zero parts of pages by itself, which their baselines would not show.
             self.files.drop_pages(InodeId(header.node));
         }

@@ -282,7 +282,7 @@ impl Files {
             file.change(node, &self.records, |file| file.has_pages = true);
         }
         if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(inode, node, bytes.clone(), &mut read);
+            let outcome = self.page_reads.serve(inode, node, bytes.clone(), interrupt, &mut read);
             // An alias's first read may have gone around this one.
             if self.aliases_with_pages(inode, node).is_empty() {
                 return outcome;
@@ -445,8 +445,8 @@ impl Files {
         self.change_bytes(inode, node, bytes, write)
     }
 
-    /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case a page read has
-    /// stopped waiting: older kernels would keep that page.
+    /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case the first drop
+    /// was given up: older kernels would keep those pages.
     pub fn change_bytes<T>(
         &self,
         inode: InodeId,
@@ -466,6 +466,11 @@ impl Files {
         });
         self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
         outcome
+    }
+
+    /// Call inside [`Self::change_bytes`], once the bytes have changed and before waiting for a page.
+    pub fn end_change(&self) {
+        self.page_reads.end_change();
     }
 
     /// Serves and answers a [resizing call](SavedFile): one whose reply can change the kernel's size.

@@ -6,17 +6,19 @@
 //! goes on from where it was, so that a drop ends however many reads begin.
 //!
 //! Page reads and this host's changes to the same bytes take turns, in the order of their arrival. So no page shows the
-//! old bytes once a `read` can see the new.
+//! old bytes once a `read` can see the new. A page read waits without limit, so a change must never wait for a page. A
+//! change waits only for a while, and the read that it overtakes starts again.
 
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use catena_client::{InodeId, Interrupt};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
 use crate::fuse::Device;
@@ -24,8 +26,9 @@ use crate::fuse::Device;
 /// How often a drop that has not finished looks for a read that may have stopped it.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
-/// A change can itself wait for a page, when it raises the remembered size. So neither side waits for longer than this.
-const MAX_TURN_WAIT: Duration = Duration::from_secs(2);
+/// How long a change waits for a read, which may be waiting for a write-back that needs the change's memory. It doubles
+/// each time that the read is overtaken, so that a slow read still ends.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The page reads that are being served, and have not yet learned whether their bytes may become pages.
 #[derive(Default)]
@@ -49,6 +52,26 @@ struct Entry {
     inode: InodeId,
     node: u64,
     bytes: Range<u64>,
+    thread: ThreadId,
+    /// For a read: how long a change waits for it, and whether one has stopped waiting.
+    patience: Duration,
+    is_overtaken: bool,
+}
+
+impl Table {
+    fn new_entry(&mut self, inode: InodeId, node: u64, bytes: &Range<u64>, patience: Duration) -> Entry {
+        self.latest += 1;
+        let thread = std::thread::current().id();
+        Entry {
+            number: self.latest,
+            inode,
+            node,
+            bytes: bytes.clone(),
+            thread,
+            patience,
+            is_overtaken: false,
+        }
+    }
 }
 
 impl Entry {
@@ -65,31 +88,58 @@ impl PageReads {
     /// Runs `change` once the earlier reads of `bytes` have ended, and holds back later ones.
     pub fn exclude<T>(&self, inode: InodeId, node: u64, bytes: &Range<u64>, change: impl FnOnce() -> T) -> T {
         let mut table = self.table.lock();
-        table.latest += 1;
-        let number = table.latest;
-        table.changes.push(Entry { number, inode, node, bytes: bytes.clone() });
-        let must_wait = |table: &mut Table| table.reads.iter().any(|it| it.precedes(number, inode, bytes));
-        self.ended.wait_while_for(&mut table, must_wait, MAX_TURN_WAIT);
+        let entry = table.new_entry(inode, node, bytes, Duration::ZERO);
+        let number = entry.number;
+        table.changes.push(entry);
+        let is_awaited = |read: &Entry| !read.is_overtaken && read.precedes(number, inode, bytes);
+        let patience = table.reads.iter().filter(|read| is_awaited(read)).map(|read| read.patience).max();
+        let must_wait = |table: &mut Table| table.reads.iter().any(is_awaited);
+        self.ended.wait_while_for(&mut table, must_wait, patience.unwrap_or_default());
+        table.reads.iter_mut().for_each(|read| read.is_overtaken |= is_awaited(read));
         drop(table);
         let outcome = change();
-        self.table.lock().changes.retain(|change| change.number != number);
-        self.ended.notify_all();
+        self.end_change();
         outcome
     }
 
-    /// Has drops go around `bytes` while `read` runs.
-    pub fn serve<T>(&self, inode: InodeId, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
-        let mut table = self.table.lock();
-        table.latest += 1;
-        let number = table.latest;
-        table.reads.push(Entry { number, inode, node, bytes: bytes.clone() });
-        let must_wait = |table: &mut Table| table.changes.iter().any(|it| it.precedes(number, inode, &bytes));
-        self.ended.wait_while_for(&mut table, must_wait, MAX_TURN_WAIT);
-        drop(table);
-        let outcome = read();
-        self.table.lock().reads.retain(|read| read.number != number);
+    /// Stops holding back reads for the change that this thread is running.
+    pub fn end_change(&self) {
+        let thread = std::thread::current().id();
+        self.table.lock().changes.retain(|change| change.thread != thread);
         self.ended.notify_all();
-        outcome
+    }
+
+    /// Has drops go around `bytes` while `read` runs, and repeats it if a change overtakes it.
+    pub fn serve<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: Range<u64>,
+        interrupt: &Interrupt,
+        mut read: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
+        let (mut table, mut patience) = (self.table.lock(), FIRST_PATIENCE);
+        loop {
+            let entry = table.new_entry(inode, node, &bytes, patience);
+            let number = entry.number;
+            table.reads.push(entry);
+            let must_wait = |table: &Table| table.changes.iter().any(|it| it.precedes(number, inode, &bytes));
+            while must_wait(&table) && !interrupt.is_raised() {
+                self.ended.wait_for(&mut table, INTERRUPT_INTERVAL);
+            }
+            let outcome = if must_wait(&table) {
+                Err(Errno::INTR)
+            } else {
+                MutexGuard::unlocked(&mut table, &mut read)
+            };
+            let is_overtaken = table.reads.iter().any(|read| read.number == number && read.is_overtaken);
+            table.reads.retain(|read| read.number != number);
+            self.ended.notify_all();
+            if outcome.is_err() || !is_overtaken {
+                return outcome;
+            }
+            patience = patience.saturating_mul(2);
+        }
     }
 
     /// As [`Self::serve`], for one read of the file at a time. No drop in a later turn goes around this read.
@@ -99,12 +149,12 @@ impl PageReads {
         node: u64,
         bytes: Range<u64>,
         interrupt: &Interrupt,
-        read: impl FnOnce() -> Result<T>,
+        mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         let mut has_turn = false;
-        let outcome = self.serve(inode, node, bytes, || {
+        let outcome = self.serve(inode, node, bytes, interrupt, || {
             let mut turns = self.turns.lock();
-            while !turns.insert(inode) {
+            while !has_turn && !turns.insert(inode) {
                 if interrupt.is_raised() {
                     return Err(Errno::INTR);
                 }
@@ -168,5 +218,41 @@ impl PageReads {
             start = start.max(read.end);
         }
         (gaps, table.latest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: InodeId = InodeId(7);
+    const PAGE: Range<u64> = 0..4096;
+
+    #[test]
+    fn no_page_is_read_under_a_stalled_change() {
+        let (reads, version) = (PageReads::default(), AtomicU64::new(1));
+        let read = || reads.serve(FILE, 7, PAGE, &Interrupt::default(), || Ok(version.load(Relaxed)));
+        std::thread::scope(|scope| {
+            let reader = reads.exclude(FILE, 7, &PAGE, || {
+                let reader = scope.spawn(read);
+                std::thread::sleep(FIRST_PATIENCE * 5 / 4);
+                version.store(2, Relaxed);
+                reader
+            });
+            assert_eq!(reader.join().unwrap(), Ok(2));
+        });
+    }
+
+    #[test]
+    fn a_stalled_read_that_a_change_overtakes_starts_again() {
+        let (reads, version) = (PageReads::default(), AtomicU64::new(1));
+        let read = || {
+            let seen = version.load(Relaxed);
+            if seen == 1 {
+                reads.exclude(FILE, 7, &PAGE, || version.store(2, Relaxed));
+            }
+            Ok(seen)
+        };
+        assert_eq!(reads.serve(FILE, 7, PAGE, &Interrupt::default(), read), Ok(2));
     }
 }
