@@ -17,7 +17,8 @@ have the number 0, does not ask for `FUSE_ASYNC_READ`. Each thread then waits fo
 That is agreed when the file system is mounted, so `catena remount` does not change it for a mount that an earlier release made.
 
 **Cost.** Pages whose read-ahead failed are read one at a time, unless they are dropped first. On a mount in a PID namespace of its own, read-ahead no longer overlaps
-with the program's work, and `MADV_WILLNEED` waits for its pages. MEASURE
+with the program's work, and `MADV_WILLNEED` waits for its pages. A first pass over 256 MiB ran at 449, 383 and 356 MiB/s,
+against 431, 402 and 463 (a test build against a release build, on a busy machine).
 
 **Test.** `test_read_ahead_does_not_block_a_drop_of_pages` and `test_endless_read_ahead_does_not_hold_up_another_hosts_writes` in
 `testing/regressions/test_stale_kernel_state.py`.

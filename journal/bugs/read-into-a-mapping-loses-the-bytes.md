@@ -19,7 +19,7 @@ with `EINTR`, but only if as many unchanged pages as it fills have been written 
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's
 `/proc/PID/maps`. A write-back can wait 10 ms if a page is unchanged, and up to 5 s for a hidden caller's stalled read of any file. Short needless holds take at most
-a fifth of a drop's time. A drop that meets an unchanged page can let another 34 MiB of pages be read, and must drop those too.
+a fifth of a drop's time: another host's read behind 64 MiB of stored zeros took 0.6-0.7 s, against 0.4-0.8 s. A drop that meets an unchanged page can let another 34 MiB of pages be read, and must drop those too.
 
 **What remains.** `struct fuse_read_in` has no address, and nothing tells the mount of a pin. So the bytes can still be lost in a drop:
 
