@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
-| [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
@@ -40,6 +39,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [After 256 writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
+| [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
@@ -89,6 +89,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
+| [An appender's `fsync` succeeded although another host's appends were lost](appenders-sync-hid-lost-appends.md) | wrong answer |
 | [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
@@ -202,5 +203,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
 | [A test took empty chunks past the end for losing copies](test-took-chunks-bound-ahead-for-losers.md) | broken promise |
 | [Two tests failed now and then](two-tests-failed-now-and-then.md) | broken promise |
+| [A file that its dead owner had never written failed every host's `fsync`](unused-grant-counted-as-lost-writes.md) | broken promise |
 | [Writes that returned during a shutdown were lost](writes-that-returned-during-a-shutdown-were-lost.md) | broken promise |
 | [A zeroed sector of the log cost the whole drive](zeroed-log-sector-cost-the-drive.md) | broken promise |

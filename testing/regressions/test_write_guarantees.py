@@ -37,12 +37,12 @@ def take_turns(descriptors):
         os.pwrite(descriptor, b"x", 0)
 
 
-def test_an_appender_is_not_told_of_another_hosts_lost_appends(lab):
+def test_an_appender_is_not_told_of_appends_that_were_lost_before_its_open(lab):
     lab.up()
     here, there = lab.paths("log")
-    lost, healthy = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (here, there))
-    os.write(lost, b"lost")
+    os.write(os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"lost")
     lab.crash("mount-0")
+    healthy = os.open(there, os.O_WRONLY | os.O_APPEND)
     os.write(healthy, b"kept")
     lab.catena("remount", lab.path(1))
     synced = attempt(os.fsync, healthy)
@@ -52,6 +52,19 @@ def test_an_appender_is_not_told_of_another_hosts_lost_appends(lab):
         isinstance(renamed, OSError) or read_file(lab.path(1, "rotated")) == b"lostkept",
         "rename hid the loss",
     )
+
+
+@pytest.mark.parametrize("hidden_callers", [False, True])
+def test_a_logs_other_writers_see_neither_an_error_nor_a_loss_when_one_dies(lab, hidden_callers):
+    lab.up(hidden_callers=hidden_callers)
+    here, there = lab.paths("log")
+    healthy, dying = os.open(there, os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.open(here, os.O_WRONLY)
+    lab.catena("remount", lab.path(1))
+    os.pwritev(dying, [b"first"], 0, os.RWF_APPEND)
+    os.write(os.open(here, os.O_WRONLY | os.O_APPEND), b"second")
+    lab.crash("mount-0")
+    synced, found = attempt(os.fsync, healthy), read_file(there)
+    expect(synced is None and found == b"firstsecond", f"fsync gives {synced}, and the log has {found}")
 
 
 @known_issue("healthy-host-hears-of-another-hosts-loss")

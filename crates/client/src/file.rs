@@ -38,6 +38,9 @@ impl Client {
             match self.core.create(parent, name, new) {
                 Ok((inode, attributes)) => {
                     let options = OpenOptions { truncate: false, ..options };
+                    if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
+                        owner.record_announced();
+                    }
                     return Ok((attributes, self.core.open(inode, Kind::File, options)?));
                 }
                 Err(error) if error.is(meta::Error::Exists) && !options.exclusive => {}
@@ -88,7 +91,7 @@ impl Client {
 
     /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a
     /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
-    /// Another client's loss fails one sync of each handle, except that a handle which appends ignores lost appends.
+    /// Another client's loss fails one sync of each handle, except that a handle which appends ignores appends that were lost before it was opened.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         self.sync_file(handle, true)
     }
@@ -166,6 +169,7 @@ impl Client {
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
         state.long_appends.advance(handle, u64::MAX);
+        self.core.inodes.watch(&file.inode, &state);
         outcome
     }
 }
@@ -230,16 +234,23 @@ impl Core {
         let errors_at_open = prepared.and_then(|()| state.try_save()).map(|()| state.errors.counts());
         let known_loss = state.reported_loss;
         drop(state);
-        let opened = errors_at_open.and_then(|errors| {
-            let handle = self.handles.insert(inode.clone(), kind, options, errors)?;
-            let file = self.handles.get(handle)?;
-            *file.known_loss.lock() = Some(known_loss);
-            if options.write && options.append {
-                self.handles.record_appender(&file);
-            }
-            Ok(handle)
-        });
-        opened.inspect_err(|_| inode.state.lock().record_closed(options))
+        let handle = errors_at_open
+            .and_then(|errors| self.handles.insert(inode.clone(), kind, options, errors))
+            .inspect_err(|_| inode.state.lock().record_closed(options))?;
+        let file = self.handles.get(handle)?;
+        *file.known_loss.lock() = Some(known_loss);
+        if options.write && options.append {
+            let outcome = self.become_appender(&file, &mut inode.state.lock());
+            outcome.inspect_err(|_| self.abandon_open(&file))?;
+        }
+        Ok(handle)
+    }
+
+    fn abandon_open(&self, file: &OpenFile) {
+        let _ = self.handles.remove(file.handle);
+        let mut state = file.inode.state.lock();
+        state.record_closed(file.options);
+        self.inodes.watch(&file.inode, &state);
     }
 
     fn prepare_to_open(

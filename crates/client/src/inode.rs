@@ -27,7 +27,7 @@ use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
 use crate::recovery::InodeRecords;
 use crate::session::Session;
-use crate::write::{Owner, PendingAppends, RangeLeases, Streams, WriteBacks};
+use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks};
 use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -133,11 +133,14 @@ pub(crate) struct State {
     pub locating_readers: u32,
     pub shared_writers: u32,
     pub acquirers: u32,
+    /// An owner's writes that are asking meta whether they may be buffered.
+    pub resuming_writers: u32,
     pub opening: u32,
 
     /// Both include calls to `open` in progress.
     pub opens: u32,
     pub writable_opens: u32,
+    pub appenders: Appenders,
     pub locks: HeldLocks,
     pub long_appends: crate::write::LongAppends,
     pub errors: FileErrors,
@@ -215,9 +218,11 @@ impl State {
             locating_readers: 0,
             shared_writers: 0,
             acquirers: 0,
+            resuming_writers: 0,
             opening: 0,
             opens: 0,
             writable_opens: 0,
+            appenders: Appenders::default(),
             locks: HeldLocks::default(),
             long_appends: Default::default(),
             errors: FileErrors::default(),
@@ -300,6 +305,7 @@ impl State {
             || !self.pending_appends.is_empty()
             || !self.write_backs.is_empty()
             || (self.unlinked && self.held)
+            || self.appenders.must_withdraw()
     }
 
     pub fn lacks(&self, name: &[u8]) -> bool {
@@ -388,8 +394,7 @@ impl State {
         self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
-            let owner = self.owner.insert(Box::new(Owner::new(epoch, info.quota_grant)));
-            owner.start_buffering(info.unsynced);
+            self.owner = Some(Box::new(Owner::new(epoch, info.quota_grant)));
             self.record_durable_eof();
         }
     }
@@ -444,6 +449,7 @@ impl State {
             names: self.names,
             mode,
             locked: self.locks.holds_any(),
+            is_appender: self.appenders.is_claimed(),
         })
     }
 }

@@ -125,6 +125,7 @@ impl InodeCache {
         self.end_names(inode.id, state);
         state.end_mode();
         state.held = false;
+        state.appenders.record_hold_ended();
         state.remember_until = inode.session.latest();
         Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
     }

@@ -21,6 +21,8 @@ use crate::{Error, Result, locks};
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
+/// As [`GRACE`], for an owner's write that is waiting for meta, which may have to commit first.
+const MAX_RESUME_WAIT: Duration = Duration::from_secs(1);
 /// How often a failed write is reported again. Meta answers a release before it is durable, so a failover can lose one.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -30,7 +32,7 @@ impl Core {
         self.lease_to_buffer(inode, state, want, Unsynced::Nothing)
     }
 
-    /// As [`Self::lease`]. If that makes this client the owner, it may buffer `unsynced` without telling meta again.
+    /// As [`Self::lease`]. If that makes this client the owner, meta needs no further commit to let it buffer `unsynced`.
     pub fn lease_to_buffer(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -201,6 +203,8 @@ impl Core {
         if recall.mode {
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            let is_resuming = |state: &mut State| state.resuming_writers > 0;
+            inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             state.long_appends.recalls += 1;
             await_last_part(inode, &mut state);
             let outcome = self.give_up_mode(inode, &mut state, AfterCommit::Release);
@@ -265,6 +269,7 @@ impl Core {
         self.inodes.end_names(inode.id, &mut state);
         state.end_mode();
         state.held = false;
+        state.appenders.record_hold_ended();
         state.save_all();
         inode.changed.notify_all();
     }

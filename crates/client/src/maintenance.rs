@@ -20,6 +20,7 @@ enum Task {
     StepDown,
     LeaveSharing,
     Forget,
+    WithdrawAsAppender,
 }
 
 impl Core {
@@ -71,6 +72,7 @@ impl Core {
             Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
             Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).ok(),
             Some(Task::Forget) => Some(self.inodes.forget(inode, &mut state)),
+            Some(Task::WithdrawAsAppender) => self.withdraw_as_appender(inode, &mut state).ok().and(None),
             None => None,
         };
         state.has_task = false;
@@ -97,6 +99,9 @@ fn due_task(state: &State, now: Moment) -> Option<Task> {
     // While a writer goes on appending, each reply tells it which earlier records are durable.
     if state.pending_appends.since().is_some_and(|since| now - since > INTERVAL) {
         return Some(Task::AwaitAppends);
+    }
+    if state.appenders.must_withdraw() {
+        return Some(Task::WithdrawAsAppender);
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),

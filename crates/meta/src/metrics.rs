@@ -75,6 +75,7 @@ impl Metrics {
             | Reserve { .. }
             | FinishWrite { .. }
             | Sync { .. }
+            | SetAppender { .. }
             | ResumeWriting { .. } => 2,
             Append { .. }
             | OrderAppend { .. }

@@ -166,6 +166,36 @@ fn an_appenders_sync_neither_reports_nor_clears_a_dead_hosts_appends() {
 }
 
 #[test]
+fn a_host_that_dies_beside_an_appender_has_lost_no_write() {
+    let cluster = Cluster::up();
+    let [dying, other] = cluster.clients();
+    let large = pattern(1, 3 * MIB);
+    let write = |handle, offset, kind, bytes: &[u8]| {
+        let position = KernelOffset { offset, expected_size: Some(offset), write_kind: &|| kind };
+        dying.write_for_kernel(handle, position, bytes, WriteOptions::default()).unwrap();
+    };
+    let early = open_to_append(&dying, "buffered before the open");
+    dying.append(early, b"record").unwrap();
+    let names = ["buffered before the open", "owned", "ambiguous", "shared", "slice"];
+    let logs = names.map(|name| open_to_append(&other, name));
+    dying.append(open_to_append(&dying, "owned"), b"record").unwrap();
+    write(File::open(&dying, "ambiguous").handle, 0, WriteKind::Unknown, b"record");
+    let (shared, slice) = (open_to_append(&dying, "shared"), File::open(&dying, "slice"));
+    for _ in 0..4 {
+        dying.append(shared, b".").and(other.append(logs[3], b".")).unwrap();
+    }
+    other.append(logs[4], b"first").unwrap();
+    slice.write(CHUNK, &large);
+    write(shared, 0, WriteKind::Append, &large);
+    drop((dying, slice));
+    for (name, log) in names.into_iter().zip(logs) {
+        assert_eq!([other.fsync(log), sync(&other, name)].map(errno), [None, None], "{name}");
+        let last = if matches!(name, "shared" | "slice") { &large[..] } else { b"record" };
+        assert!(load(&other, name).ends_with(last), "{name}");
+    }
+}
+
+#[test]
 fn an_owner_that_left_no_write_unsynced_leaves_no_error() {
     let cluster = Cluster::up();
     let [dying, other] = cluster.clients();
@@ -178,9 +208,10 @@ fn an_owner_that_left_no_write_unsynced_leaves_no_error() {
     dying.write_back(stored.handle, 0, 1, Box::new(|_, _| Ok(()))).unwrap();
     // A punch past the end takes the file and, like one that is in progress, commits nothing.
     dying.fallocate(punched.handle, 100, 1, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE).unwrap();
+    File::open(&dying, "created");
     drop((dying, synchronous, stored, punched));
     let later = cluster.client();
-    for name in names {
+    for name in names.into_iter().chain(["created"]) {
         load(&later, name);
         assert_eq!([sync, rename].map(|call| errno(call(&later, name))), [None, None], "{name}");
     }

@@ -196,17 +196,23 @@ impl HandleTable {
     pub fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
         let file = self.open.write().remove(&handle).ok_or(Errno::BADF)?;
         *file.saved.lock() = None;
-        *file.appender.lock() = None;
+        let appender = file.appender.lock().take();
+        if appender.is_some() {
+            file.inode.state.lock().appenders.record_closed();
+        }
         Ok(file)
     }
 
-    pub fn record_appender(&self, file: &OpenFile) {
+    /// Returns false if there is no room for the record.
+    pub fn record_appender(&self, file: &OpenFile) -> bool {
         warn_if_unsaved(Saved::set(&mut file.appender.lock(), &self.recovery, SavedAppender(file.handle.0)));
+        file.is_appender()
     }
 
     pub fn restore_appender(&self, saved: Saved<SavedAppender>) {
         if let Ok(file) = self.get(Handle(saved.0)) {
             *file.appender.lock() = Some(saved);
+            file.inode.state.lock().appenders.restore();
         }
     }
 

@@ -368,6 +368,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitAppends { .. }
             | AwaitFence { .. }
             | Sync { .. }
+            | SetAppender { .. }
             | ResumeWriting { .. }
     )
 }

@@ -4,6 +4,7 @@
 //! commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta chooses the
 //! lease mode, and may change it between any two calls.
 
+mod appenders;
 mod appends;
 mod behind;
 mod copy_on_write;
@@ -35,6 +36,7 @@ mod zero_copy;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use appenders::Appenders;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
@@ -230,11 +232,13 @@ struct Write<'caller> {
     progress: Progress,
     /// `None` until the write has been attempted on a shared file.
     lease_requests: Option<LeaseRequests>,
+    /// Meta has told the owner that this write must be durable when it returns.
+    must_commit: bool,
 }
 
 impl Write<'_> {
     fn is_synchronous(&self) -> bool {
-        self.file.options.sync || self.write_options.ends_with_sync
+        self.file.options.sync || self.write_options.ends_with_sync || self.must_commit
     }
 
     /// An owner does not find out whether a write at the end of the file is an append. It counts as one if its handle appends.
@@ -285,6 +289,7 @@ impl Core {
             credit: None,
             progress,
             lease_requests: None,
+            must_commit: false,
         };
         let is_part = state.long_appends.is_through(file.handle);
         if is_part {
@@ -298,9 +303,14 @@ impl Core {
                 .advance(file.handle, if outcome.is_ok() { bytes.len() as u64 } else { u64::MAX });
             file.inode.changed.notify_all();
         }
-        outcome.map_err(|error| {
+        let offset = outcome.map_err(|error| {
             error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
-        })
+        })?;
+        if write.must_commit {
+            self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
+            file.check_writes(state)?;
+        }
+        Ok(offset)
     }
 
     /// The lease may change during any wait, so an attempt that has waited returns `None`, and the next attempt checks
@@ -309,7 +319,7 @@ impl Core {
         let file = write.file;
         loop {
             if write.position.offset().is_none() {
-                self.handles.record_appender(file);
+                self.become_appender(file, state)?;
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             file.check_writes(state)?;
@@ -432,7 +442,7 @@ impl Core {
         }
         let unsynced = write.unsynced();
         if !state.may_buffer(unsynced) {
-            owner::resume_writing(inode, state, unsynced)?;
+            write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
@@ -459,7 +469,7 @@ impl Core {
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
         state.mark_unsynced()?;
-        write.write_options.accepted.inspect(|accepted| accepted());
+        write.write_options.accepted.filter(|_| !write.must_commit).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];

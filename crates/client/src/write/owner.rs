@@ -359,27 +359,33 @@ impl Core {
     }
 }
 
-/// Tells meta that an owner is about to have more unsynced writes. The caller must check its lease again afterwards.
-pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Unsynced) -> Result<()> {
-    let owner = state.owner.as_ref().expect("the caller owns the file");
+/// Tells meta that an owner is about to have more unsynced writes. Returns whether the write must be committed before it
+/// returns instead. The caller must check its lease again afterwards.
+pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Unsynced) -> Result<bool> {
+    let owner = state.owner.as_mut().expect("the caller owns the file");
     // Meta must get this call after the commit, which would undo it.
     if owner.is_committing {
-        return interrupt::wait(&inode.changed, state);
+        return interrupt::wait(&inode.changed, state).map(|()| false);
     }
+    owner.record_announced();
     let (epoch, seals) = (owner.epoch, owner.seals);
     let operation = Operation::ResumeWriting { inode: inode.id, epoch, unsynced };
+    state.resuming_writers += 1;
     let answer = Guard::unlocked(state, || inode.session.call(operation));
+    state.resuming_writers -= 1;
+    inode.changed.notify_all();
     match (answer, state.owner_at(epoch).filter(|owner| owner.seals == seals)) {
+        (Ok(Reply::WriteThrough), _) => return Ok(true),
         (Err(error), Some(_)) if !error.is_unsupported() => return Err(error),
         (answer, Some(owner)) => {
             if let Ok(Reply::QuotaGrant(quota_grant)) = answer {
                 owner.quota_grant = quota_grant;
             }
-            owner.start_buffering(unsynced);
+            owner.may_buffer = owner.may_buffer.max(unsynced);
         }
         (_, None) => {}
     }
-    Ok(())
+    Ok(false)
 }
 
 fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {

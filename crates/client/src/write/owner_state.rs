@@ -24,7 +24,7 @@ pub(crate) struct Owner {
     pub unsynced_since: Option<Moment>,
     /// What meta knows may be buffered. Nothing more is, so that meta can tell what is dropped if this host is lost.
     pub(super) may_buffer: Unsynced,
-    /// Since when `may_buffer` has allowed anything.
+    /// Since when meta may think that something is buffered.
     pub may_buffer_since: Option<Moment>,
     /// The size or the allocated size has grown since the last commit.
     pub(super) has_grown: bool,
@@ -84,12 +84,9 @@ impl Owner {
         self.has_changes() || self.may_buffer_since.is_some()
     }
 
-    /// For when meta has learned that this may be buffered.
-    pub fn start_buffering(&mut self, unsynced: Unsynced) {
-        if unsynced > self.may_buffer {
-            self.may_buffer = unsynced;
-            self.may_buffer_since.get_or_insert_with(Moment::now);
-        }
+    /// For a call that tells meta of writes to come. Whether or not it is answered, a commit must take that back.
+    pub fn record_announced(&mut self) {
+        self.may_buffer_since.get_or_insert_with(Moment::now);
     }
 
     /// For a commit or a proposal, from which meta concludes that there are no other writes.

@@ -183,7 +183,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
     tree.range_leases.clear();
-    tree.unleased_appends.clear();
+    tree.early_appends.clear();
     tree.silences.clear();
     tree.sync_states.values_mut().for_each(|state| {
         *state = SyncState {

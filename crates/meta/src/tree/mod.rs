@@ -76,7 +76,7 @@ pub struct Tree {
     /// In chunk indexes.
     pub range_leases: HeldRanges,
     pub appending: BTreeMap<InodeId, Serial>,
-    pub unleased_appends: BTreeMap<(InodeId, ClientId), Serial>,
+    pub early_appends: BTreeMap<(InodeId, ClientId), Serial>,
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
@@ -139,13 +139,13 @@ impl Tree {
             Change::RangeLease { inode, start, lease } => set(&mut self.range_leases, (inode, start), lease),
             Change::Appending { inode, from } => {
                 let is_past = |_: &_, serial: &mut Serial| from.is_none_or(|from| *serial < from);
-                self.unleased_appends
+                self.early_appends
                     .extract_if((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT), is_past)
                     .for_each(drop);
                 set(&mut self.appending, inode, from);
             }
-            Change::UnleasedAppend { inode, client, serial } => {
-                _ = self.unleased_appends.insert((inode, client), serial)
+            Change::EarlyAppend { inode, client, serial } => {
+                _ = self.early_appends.insert((inode, client), serial)
             }
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))

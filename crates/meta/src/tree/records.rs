@@ -136,7 +136,7 @@ pub enum Taint {
 /// Whether a file's writers may have writes that are not durable, or have lost some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncState {
-    /// What the file's owner may have buffered. It tells meta before it buffers more. The default if there is no owner.
+    /// What the file's owner may have buffered, or expects to. It tells meta before it buffers more. The default if there is no owner.
     pub unsynced: Unsynced,
     /// What `unsynced` was before the owner's proposal, which is dropped if the proposed chunk does not land. The default
     /// if there is no proposal.
@@ -145,7 +145,7 @@ pub struct SyncState {
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
-    /// When writes that may not have been appends were last dropped, whether or not that has been reported.
+    /// When writes were last dropped that a descriptor which appends must report too, whether or not that has been reported.
     pub dropped_besides_appends: Serial,
 }
 
@@ -345,9 +345,9 @@ pub enum Change {
     Replaced { first: ChunkId, replaced: Option<Replaced> },
     /// For how long no leader has renewed a live session's lease, at least. Needs `Feature::StoredSilences`.
     Silence { client: ClientId, seconds: u32 },
-    /// The last pending append of a client that is not among the file's writers. [`Change::Appending`] removes it once
-    /// the file has been written past it. Needs `Feature::StoredSyncStates`.
-    UnleasedAppend { inode: InodeId, client: ClientId, serial: Serial },
+    /// No append of the client with a higher serial has returned before it was durable. [`Change::Appending`] removes this
+    /// once the file has been written past it. Needs `Feature::StoredSyncStates`.
+    EarlyAppend { inode: InodeId, client: ClientId, serial: Serial },
     /// Sets `Tree::bytes_when_limited`. Needs `Feature::ChunkLimits`.
     BytesWhenLimited(Option<u64>),
 }

@@ -149,8 +149,8 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &from) in &tree.appending {
         changes.push(Change::Appending { inode, from: Some(from) });
     }
-    for (&(inode, client), &serial) in &tree.unleased_appends {
-        changes.push(Change::UnleasedAppend { inode, client, serial });
+    for (&(inode, client), &serial) in &tree.early_appends {
+        changes.push(Change::EarlyAppend { inode, client, serial });
     }
     for (&inode, &proposal) in &tree.proposals {
         changes.push(Change::Proposal { inode, proposal: Some(proposal) });

@@ -13,6 +13,9 @@
 //!   are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
+//! - While another client is an [appender](super::syncs), a small append returns early only if the backlog is late, and a
+//!   large one never does. `Tree::early_appends` names the clients whose appends may have returned early, so a new leader
+//!   knows whether a missing writer has taken any with it.
 //! - A record is not acknowledged early while the file ends in a chunk that may be overwritten. A later
 //!   overwrite goes straight to the chain and would arrive first, so a reader could see the overwrite without
 //!   the earlier append.
@@ -23,6 +26,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ClientId, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment};
@@ -45,6 +49,10 @@ const BUSY_BYTES: usize = 256 << 20;
 const MAX_ALL_BACKLOGS_BYTES: usize = 1 << 30;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 128;
+/// A backlog is *late* if its first record has waited this long. Small appends then stop waiting for the drives.
+const LATE_AFTER: Duration = Duration::from_millis(500);
+/// Stands for the last early append of a writer that may make more, so that those need no commit.
+const ANY_SERIAL: Serial = Serial(u64::MAX);
 
 /// One file's appends that have been ordered but not yet published.
 #[derive(Debug, Default)]
@@ -68,6 +76,7 @@ pub(super) struct Record {
     sequence: u64,
     serial: Serial,
     bytes: Bytes,
+    ordered_at: Moment,
     /// The append may have returned to the application already, or its caller may be gone.
     is_acknowledged: bool,
     /// The append returns only once it is durable, so its loss is no dropped write.
@@ -175,8 +184,9 @@ impl Volume {
             sequence,
             serial,
             bytes,
+            ordered_at: self.now.moment,
             is_acknowledged: true,
-            caller_waits: false,
+            caller_waits: direct_length.is_some() && !self.may_have_early_appends(inode, client),
             direct_length,
         };
         let has_place = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
@@ -202,8 +212,8 @@ impl Volume {
         self.order(waiter, inode, bytes, None).expect_err("only an order is answered early")
     }
 
-    /// Gives the record its place. A retry waits until the record is written, because the client may have
-    /// missed a join.
+    /// Gives the record its place. Once it has been acknowledged, a retry waits until the record is written, because the
+    /// client may have missed a join.
     pub(super) fn order(
         &mut self,
         waiter: &Waiter,
@@ -212,35 +222,54 @@ impl Volume {
         oldest: Option<Serial>,
     ) -> Attempt<Reply> {
         let Waiter { client, sequence, .. } = *waiter;
-        if self.session(client).backlogged.contains(&sequence) {
+        if !self.session(client).backlogged.contains(&sequence) {
+            self.check_none_lost(client, inode, oldest)?;
+            if bytes.len() > MAX_APPEND_BYTES {
+                return Err(Error::Invalid.into());
+            }
+            self.admit_append(client, inode, bytes.len() as u64)?;
+            let record = self.waiting_record(waiter, inode, bytes.clone(), None);
+            self.enqueue(inode, record);
+            self.backlogs.schedule(inode);
+        }
+        let may_return = matches!(waiter.operation, Operation::OrderAppend { .. })
+            && !self.tree.is_end_overwritable(inode)
+            && (!self.has_other_appender(inode, client) || self.is_late(inode));
+        let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
+        let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
+        let Some(record) = record.filter(|record| !record.is_acknowledged) else {
+            self.limit_early_appends(inode, client);
             return Err(AttemptError::Wait(inode));
-        }
-        self.check_none_lost(client, inode, oldest)?;
-        if bytes.len() > MAX_APPEND_BYTES {
-            return Err(Error::Invalid.into());
-        }
-        self.admit_append(client, inode, bytes.len() as u64)?;
-        let serial = self.next_record_serial(inode);
-        let is_acknowledged = matches!(waiter.operation, Operation::OrderAppend { .. })
-            && !self.tree.is_end_overwritable(inode);
-        let bytes = bytes.clone();
-        self.enqueue_new(
-            inode,
-            Record {
-                client,
-                sequence,
-                serial,
-                bytes,
-                is_acknowledged,
-                caller_waits: !is_acknowledged,
-                direct_length: None,
-            },
-        );
-        self.backlogs.schedule(inode);
-        if !is_acknowledged {
-            return Err(AttemptError::Wait(inode));
-        }
+        };
+        (record.is_acknowledged, record.caller_waits) = (true, false);
+        let serial = record.serial;
+        self.record_early_append(inode, client, serial);
         Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
+    }
+
+    /// A record whose append waits until it is written.
+    fn waiting_record(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        bytes: Bytes,
+        direct_length: Option<u64>,
+    ) -> Record {
+        Record {
+            client: waiter.client,
+            sequence: waiter.sequence,
+            serial: self.next_record_serial(inode),
+            bytes,
+            ordered_at: self.now.moment,
+            is_acknowledged: false,
+            caller_waits: true,
+            direct_length,
+        }
+    }
+
+    fn is_late(&self, inode: InodeId) -> bool {
+        let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
+        first.is_some_and(|first| self.now.moment - first.ordered_at >= LATE_AFTER)
     }
 
     /// Puts a record that its writer will write at the end of the backlog.
@@ -251,17 +280,26 @@ impl Volume {
         length: u64,
         oldest: Option<Serial>,
     ) -> Attempt<Ordered> {
-        let Waiter { client, sequence, .. } = *waiter;
+        let client = waiter.client;
         self.check_none_lost(client, inode, oldest)?;
         self.admit_append(client, inode, length)?;
         let caller_waits =
-            matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. });
-        let (serial, bytes, direct_length) = (self.next_record_serial(inode), Bytes::new(), Some(length));
-        self.enqueue_new(
-            inode,
-            Record { client, sequence, serial, bytes, is_acknowledged: true, caller_waits, direct_length },
-        );
+            matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. })
+                || self.tree.is_end_overwritable(inode)
+                || self.has_other_appender(inode, client);
+        let record = self.waiting_record(waiter, inode, Bytes::new(), Some(length));
+        let serial = record.serial;
+        self.enqueue(inode, Record { is_acknowledged: true, caller_waits, ..record });
+        if !caller_waits {
+            self.record_early_append(inode, client, serial);
+        }
         Ok(Ordered { serial, durable_below: self.durable_below(inode) })
+    }
+
+    /// Whether a record that is in the backlog was ordered for an append that may return early, and still may.
+    pub(super) fn record_may_return_early(&self, inode: InodeId, key: Key) -> bool {
+        let record = self.backlogs[&inode].records.iter().rfind(|it| (it.client, it.sequence) == key);
+        record.is_some_and(|record| !record.caller_waits) && !self.tree.is_end_overwritable(inode)
     }
 
     /// Where each direct record will lie, if all the records ahead of it are written.
@@ -437,9 +475,13 @@ impl Volume {
                 let _ = self.complete_backlog(inode);
             }
             let backlog = &self.backlogs[&inode];
+            let has_waiting_appends = backlog.records.iter().any(|record| !record.is_acknowledged);
             let is_durable = backlog.committing.back().is_none_or(|(gate, _)| *gate <= self.journal.passed());
             if self.backlogs.is_pending(inode) {
                 self.backlogs.schedule(inode);
+                if self.is_late(inode) && has_waiting_appends {
+                    self.waiters.wake(inode);
+                }
             } else if is_durable && self.now.moment - backlog.last_used >= SHARED_IDLE {
                 self.clear_appending(inode);
             }
@@ -474,56 +516,100 @@ impl Volume {
         } else if self.sessions.is_any_unreclaimed() {
             return Err(AttemptError::Wait(inode));
         }
-        if self.tree.writers_of(inode).any(|writer| self.may_have_unreclaimed_appends(inode, writer))
-            || self.lacks_unleased_appends(inode)
-        {
-            self.record_dropped(inode, Unsynced::Appends);
+        let early = Vec::from_iter(self.early_appenders(inode));
+        for client in Vec::from_iter(self.tree.writers_of(inode).chain(early.iter().copied())) {
+            if self.may_have_unreclaimed_appends(inode, client) {
+                self.record_dropped(inode, Unsynced::Appends, Some(client));
+            }
         }
         let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
         backlog.is_incomplete = false;
         backlog.records.make_contiguous().sort_by_key(|record| record.serial);
+        early.into_iter().for_each(|client| self.limit_early_appends(inode, client));
         let from = self.first_unwritten(inode);
         self.mark_appending(inode, from);
         self.backlogs.schedule(inode);
         Ok(())
     }
 
-    /// Whether one of the file's writers may have records that an earlier leader acknowledged, and this one lacks.
-    pub(super) fn may_have_unreclaimed_appends(&self, inode: InodeId, writer: ClientId) -> bool {
+    /// Whether the client may have appends that returned under an earlier leader, and that this one lacks.
+    pub(super) fn may_have_unreclaimed_appends(&self, inode: InodeId, client: ClientId) -> bool {
+        self.is_awaited_by_backlog(inode, client) && self.may_have_early_appends(inode, client)
+    }
+
+    fn is_awaited_by_backlog(&self, inode: InodeId, client: ClientId) -> bool {
         self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
-            && self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| !write_epoch.owned)
-            && self.sessions.get(&writer).is_some_and(|session| session.joining.is_some())
+            && self.sessions.get(&client).is_none_or(|session| session.joining.is_some())
     }
 
-    /// Whether a client that is not among the file's writers had unwritten records, and has not brought them back.
-    fn lacks_unleased_appends(&self, inode: InodeId) -> bool {
-        let mut unleased = self.tree.unleased_appends.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT));
-        unleased.any(|((_, client), _)| self.sessions.get(client).is_none_or(|it| it.joining.is_some()))
+    /// Whether any of the client's appends may have returned without being written, as far as the tree tells.
+    fn may_have_early_appends(&self, inode: InodeId, client: ClientId) -> bool {
+        if self.tree.format_level.allows(Feature::StoredSyncStates) {
+            self.tree.early_appends.get(&(inode, client)).is_some_and(|&last| last > Serial(0))
+        } else {
+            self.tree.write_epochs.get(&inode).is_none_or(|write_epoch| !write_epoch.owned)
+        }
     }
 
-    /// For a client that is not among the file's writers, or is about to leave them. A later leader must know if it has
-    /// acknowledged records in the backlog. Returns whether that took a change.
-    pub(super) fn record_unleased_appends(&mut self, inode: InodeId, client: ClientId) -> bool {
-        if !self.tree.format_level.allows(Feature::StoredSyncStates)
-            || self.sessions.get(&client).is_some_and(|session| session.backlogged.is_empty())
+    fn early_appenders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        self.tree.early_appends.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(key, _)| key.1)
+    }
+
+    /// No append returns early until this is durable.
+    fn set_last_early_append(&mut self, inode: InodeId, client: ClientId, serial: Serial) {
+        if self.tree.format_level.allows(Feature::StoredSyncStates)
+            && self.tree.early_appends.get(&(inode, client)) != Some(&serial)
         {
-            return false;
+            self.change(Change::EarlyAppend { inode, client, serial });
+            self.backlogs
+                .get_mut(&inode)
+                .into_iter()
+                .for_each(|backlog| backlog.marked = self.journal.gate());
         }
-        let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
-        let Some(&Record { serial, .. }) = records.rfind(|it| it.client == client && !it.caller_waits) else {
-            return false;
-        };
-        self.change(Change::UnleasedAppend { inode, client, serial });
-        true
     }
 
-    /// As [`Self::enqueue`], for a record that is new. Its writer's lease may have ended while its call waited.
-    fn enqueue_new(&mut self, inode: InodeId, record: Record) {
-        let client = record.client;
-        self.enqueue(inode, record);
-        if !self.tree.writers.contains(&(inode, client)) && self.record_unleased_appends(inode, client) {
-            self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
+    /// Tells later leaders that the client has no early appends beyond those in the backlog.
+    pub(super) fn limit_early_appends(&mut self, inode: InodeId, client: ClientId) {
+        if self.tree.early_appends.get(&(inode, client)) == Some(&ANY_SERIAL)
+            && !self.is_awaited_by_backlog(inode, client)
+        {
+            let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+            let last = records.rfind(|it| it.client == client && !it.caller_waits);
+            self.set_last_early_append(inode, client, last.map_or(Serial(0), |record| record.serial));
         }
+    }
+
+    /// Succeeds once no append that has returned needs another client to write it, and keeps new ones out until then.
+    pub(super) fn end_early_appends_of_others(&mut self, inode: InodeId, client: ClientId) -> Attempt {
+        let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+        if records
+            .any(|record| record.client != client && !record.caller_waits && record.direct_length.is_some())
+        {
+            return Err(self.waiters.block(inode));
+        }
+        Vec::from_iter(self.early_appenders(inode))
+            .into_iter()
+            .for_each(|it| self.limit_early_appends(inode, it));
+        Ok(())
+    }
+
+    /// For the appends that returned before the format level allowed the tree to say so.
+    pub(super) fn store_early_appends(&mut self) {
+        for inode in Vec::from_iter(self.backlogs.files.keys().copied()) {
+            let backlog = &self.backlogs[&inode];
+            let early = backlog.records.iter().filter(|it| !it.caller_waits).map(|it| it.client);
+            let unknown = self.tree.writers_of(inode).filter(|_| backlog.is_incomplete);
+            for client in BTreeSet::from_iter(early.chain(unknown)) {
+                self.set_last_early_append(inode, client, ANY_SERIAL);
+            }
+        }
+    }
+
+    /// For an append that is about to return early. Its writer's lease may have ended while its call waited.
+    fn record_early_append(&mut self, inode: InodeId, client: ClientId, serial: Serial) {
+        let last = if self.tree.writers.contains(&(inode, client)) { ANY_SERIAL } else { serial };
+        let known = self.tree.early_appends.get(&(inode, client)).copied().unwrap_or_default();
+        self.set_last_early_append(inode, client, last.max(known));
     }
 
     fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
@@ -607,7 +693,7 @@ impl Volume {
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         if !record.caller_waits {
-            self.record_dropped(inode, Unsynced::Appends);
+            self.record_dropped(inode, Unsynced::Appends, Some(record.client));
         }
         self.tell_writer_of_loss(inode, record, loss);
     }

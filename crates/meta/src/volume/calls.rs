@@ -185,6 +185,7 @@ impl Volume {
                 Ok(Reply::InodeInfo(info)),
             ) => self.gate_of_info(info),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
+            (Operation::ResumeWriting { inode, .. }, Ok(_)) => self.journal.gate_of_inode(*inode),
             (Operation::RequestQuota { .. }, Ok(_)) => Gate::default(),
             (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => {
                 self.backlogs.gate_of_order(*inode)
@@ -300,8 +301,11 @@ impl Volume {
                 return Ok(Reply::Done);
             }
             Operation::ResumeWriting { inode, epoch, unsynced } => {
-                self.resume_writing(client, *inode, *epoch, *unsynced)?;
-                return Ok(self.quota_grant_reply(*inode));
+                let may_buffer = self.resume_writing(client, *inode, *epoch, *unsynced)?;
+                return Ok(if may_buffer { self.quota_grant_reply(*inode) } else { Reply::WriteThrough });
+            }
+            Operation::SetAppender { inode, is_appender } => {
+                return self.set_appender(waiter, *inode, *is_appender).map(|()| Reply::Done);
             }
             Operation::CheckReadersWait { inode } => {
                 return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });

@@ -131,7 +131,7 @@ impl Volume {
             None if is_full => return Err(AttemptError::Wait(inode)),
             None => self.enqueue_direct(waiter, inode, length, oldest)?,
         };
-        let may_return = !self.tree.is_end_overwritable(inode);
+        let may_return = self.record_may_return_early(inode, key);
         Ok(Reply::OrderedDirect { ordered, as_of: self.next_serial(), may_return })
     }
 

@@ -39,7 +39,7 @@ pub struct CallContext {
     pub arrived: Serial,
     /// The call changes nothing, so it may be answered from before changes that are not durable yet.
     pub reads_only: bool,
-    /// What the client may buffer at first, if the call makes it the owner.
+    /// What the client expects to buffer, if the call makes it the owner.
     pub unsynced: Unsynced,
 }
 
@@ -148,7 +148,10 @@ impl Volume {
                 let alone = readers.is_none()
                     && second.is_none()
                     && self.run_count(inode) <= MAX_OWNED_RUNS
-                    && first.is_some_and(|writer| !self.backlogs.has_records_of_others(inode, writer));
+                    && first.is_some_and(|writer| {
+                        !self.backlogs.has_records_of_others(inode, writer)
+                            && !self.has_other_appender(inode, writer)
+                    });
                 let writers_left = readers.is_some() && first.is_none() && (writers.is_some() || !written);
                 if alone || writers_left {
                     self.unshare(inode);
@@ -309,6 +312,7 @@ impl Volume {
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
         let is_for_sharing = has_other_writers
+            || self.has_other_appender(inode, client)
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
         if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing {
@@ -355,7 +359,7 @@ impl Volume {
             lost: pairs(stored.record.lost()),
             reported_loss: self.sync_state(inode).reported,
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
-            unsynced: self.sync_state(inode).unsynced,
+            unsynced: Unsynced::Nothing,
         }
     }
 

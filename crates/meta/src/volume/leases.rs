@@ -22,6 +22,8 @@ pub enum Right {
     SharedRead,
     SharedWrite,
     Owned,
+    /// The client has a descriptor that appends. This is never recalled.
+    Appender,
 }
 
 impl Right {
@@ -59,13 +61,19 @@ pub struct Hold {
     pub until: Moment,
     /// The query that the owner has yet to answer.
     pub query: Option<Serial>,
+    pub is_appender: bool,
+    /// The sequence number of the call that last set `is_appender`.
+    pub appender_call: u64,
+    /// This leader has made the client the owner, and has allowed it no buffered write yet.
+    pub is_new_owner: bool,
 }
 
 impl Hold {
-    /// Keeps only a write mode. Notices are dropped with the expiry, so nothing is outstanding.
+    /// Keeps no lease but a write mode. Notices are dropped with the expiry, so nothing is outstanding.
     pub fn expire(&mut self) {
         let mode = if self.mode.epoch().is_some() { self.mode } else { LeaseMode::None };
-        *self = Self { mode, ..Self::default() };
+        *self =
+            Self { mode, is_appender: self.is_appender, is_new_owner: self.is_new_owner, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {
@@ -73,7 +81,11 @@ impl Hold {
     }
 
     pub fn rights(&self) -> Rights {
-        [self.names.held.then_some(Right::Names), Right::of(self.mode)]
+        [
+            self.names.held.then_some(Right::Names),
+            Right::of(self.mode),
+            self.is_appender.then_some(Right::Appender),
+        ]
     }
 }
 
@@ -236,7 +248,7 @@ impl Volume {
             Right::Cached => !self.tree.is_being_written(inode),
             Right::SharedRead => !self.tree.is_directory(inode),
             Right::Names => true,
-            Right::SharedWrite | Right::Owned => false,
+            Right::SharedWrite | Right::Owned | Right::Appender => false,
         }
     }
 }

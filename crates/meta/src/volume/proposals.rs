@@ -34,7 +34,8 @@ impl Volume {
             return Err(Error::Invalid);
         }
         self.change(Change::Proposal { inode, proposal: Some(proposal) });
-        self.edit_sync_state(inode, |state| state.proposed = state.unsynced);
+        let unsynced = self.unsynced_of(inode, client);
+        self.edit_sync_state(inode, |state| state.proposed = unsynced);
         self.record_unsynced(inode, client, Unsynced::Nothing);
         Ok(())
     }
@@ -55,7 +56,7 @@ impl Volume {
         changes.into_iter().flatten().for_each(|change| self.change(change));
         let proposed = self.sync_state(inode).proposed;
         if self.drop_proposal(inode).is_some() && !has_landed {
-            self.record_dropped(inode, proposed);
+            self.record_dropped(inode, proposed, None);
         }
     }
 

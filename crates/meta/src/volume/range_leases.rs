@@ -69,7 +69,8 @@ impl Volume {
         // That may have taken an expired writer's lease.
         self.check_shared_writer(client, inode, epoch)?;
         let layout = &self.tree.inodes[&inode].layout;
-        let Some(start) = needed.clone().find(|&index| layout.place(index).is_none()) else {
+        let first_hole = needed.clone().find(|&index| layout.place(index).is_none());
+        let Some(start) = first_hole.filter(|_| !self.has_other_appender(inode, client)) else {
             return Ok(0..0);
         };
         if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {

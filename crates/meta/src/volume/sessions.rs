@@ -457,6 +457,7 @@ impl Volume {
                 hold.mode_granted = claim.serial;
             }
         });
+        self.reclaim_appender(client, claim.inode, claim.is_appender);
         if self
             .leases
             .get(claim.inode, client)

@@ -4,10 +4,12 @@
 //! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
 //! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
 //!
-//! A descriptor that appends neither reports nor clears a loss of appends alone: the writers of a log are unrelated.
+//! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
+//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. A descriptor
+//! that appends neither reports nor clears appends that were lost while their writer had the log to itself.
 //!
-//! An owner says what it may leave [`Unsynced`] when it asks for the file, and again in a `ResumeWriting`. Each commit
-//! takes that back. So an owner leaves no error if it dies with no write that has returned and is not durable.
+//! An owner says what it may leave [`Unsynced`] in a `ResumeWriting`. Each commit takes that back. So an owner leaves no
+//! error if it dies with no write that has returned and is not durable.
 //!
 //! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
@@ -36,7 +38,7 @@ impl Volume {
         }
         let owner = self.leases.owner(inode);
         if owner != Some(waiter.client) {
-            if owner.is_some() && self.sync_state(inode).unsynced > Unsynced::Nothing {
+            if owner.is_some_and(|owner| self.may_have_unsynced_writes(inode, owner)) {
                 self.recall(inode, &[Right::Owned], None)?;
             }
             self.decide_proposal(inode)?;
@@ -54,18 +56,71 @@ impl Volume {
         }
     }
 
+    /// A client becomes an appender only once no write depends on another client, so it is told of no earlier loss.
+    pub(super) fn set_appender(&mut self, waiter: &Waiter, inode: InodeId, is_appender: bool) -> Attempt {
+        let Waiter { client, sequence, .. } = *waiter;
+        let is_late = self.leases.get(inode, client).is_some_and(|hold| hold.appender_call > sequence);
+        if is_late
+            || self.tree.file(inode).is_err()
+            || !is_appender && self.leases.get(inode, client).is_none()
+        {
+            return Ok(());
+        }
+        if is_appender {
+            if self.leases.owner(inode).is_some_and(|owner| owner != client) {
+                self.recall(inode, &[Right::Owned], None)?;
+            }
+            self.sync(waiter, inode)?;
+            self.end_early_appends_of_others(inode, client)?;
+        }
+        self.edit_hold(inode, client, |hold| {
+            (hold.is_appender, hold.appender_call) = (is_appender, sequence)
+        });
+        Ok(())
+    }
+
+    /// A new leader may have let the owner buffer before it knew of this appender.
+    pub(super) fn reclaim_appender(&mut self, client: ClientId, inode: InodeId, is_appender: bool) {
+        self.edit_hold(inode, client, |hold| hold.is_appender = is_appender);
+        if let Some(owner) = self.leases.owner(inode).filter(|&owner| is_appender && owner != client)
+            && self.may_have_unsynced_writes(inode, owner)
+            && !self.tree.is_expired(owner)
+        {
+            self.send_recall(inode, owner, false, true);
+        }
+    }
+
+    /// Whether the client may buffer no write.
+    pub(super) fn has_other_appender(&self, inode: InodeId, client: ClientId) -> bool {
+        self.leases.holders_of(inode, Right::Appender).any(|appender| appender != client)
+    }
+
+    /// Returns whether the owner may buffer.
     pub(super) fn resume_writing(
         &mut self,
         client: ClientId,
         inode: InodeId,
         epoch: Epoch,
         unsynced: Unsynced,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
+        } else if self.has_other_appender(inode, client) {
+            return Ok(false);
         }
-        self.edit_sync_state(inode, |state| state.unsynced = state.unsynced.max(unsynced));
-        Ok(())
+        let unsynced = unsynced.max(self.unsynced_of(inode, client));
+        self.edit_sync_state(inode, |state| state.unsynced = unsynced);
+        self.edit_hold(inode, client, |hold| hold.is_new_owner = false);
+        Ok(true)
+    }
+
+    /// Stores what the owner expects to buffer, which saves its `ResumeWriting` a commit. Only a later leader must assume
+    /// that the owner has begun to: the grant may never reach it, or it may never write.
+    pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
+        let expected = if self.has_other_appender(inode, owner) { Unsynced::Nothing } else { expected };
+        self.record_unsynced(inode, owner, expected);
+        let will_ask = self.knows_sync_states(owner);
+        self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);
     }
 
     /// For an owner that is new, or has published or proposed all its writes. An older client would write without a word.
@@ -77,9 +132,9 @@ impl Volume {
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
     pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
         if abandoned || self.has_range_lease(inode, client) {
-            self.record_dropped(inode, self.unsynced_of(inode, client));
+            self.record_dropped(inode, self.unsynced_of(inode, client), Some(client));
         }
-        self.record_unleased_appends(inode, client);
+        self.limit_early_appends(inode, client);
         self.edit_sync_state(inode, |state| state.unsynced = Unsynced::default());
     }
 
@@ -88,9 +143,10 @@ impl Volume {
         self.unsynced_of(inode, writer) > Unsynced::Nothing
     }
 
-    fn unsynced_of(&self, inode: InodeId, writer: ClientId) -> Unsynced {
+    pub(super) fn unsynced_of(&self, inode: InodeId, writer: ClientId) -> Unsynced {
         if self.tree.write_epochs[&inode].owned {
-            self.sync_state(inode).unsynced
+            let is_new = self.leases.get(inode, writer).is_some_and(|hold| hold.is_new_owner);
+            if is_new { Unsynced::Nothing } else { self.sync_state(inode).unsynced }
         } else if self.has_range_lease(inode, writer) {
             Unsynced::Writes
         } else if self.may_have_unreclaimed_appends(inode, writer) {
@@ -104,12 +160,17 @@ impl Volume {
         self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
     }
 
-    pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
+    /// `writer` is `None` if it has left the file already.
+    pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced, writer: Option<ClientId>) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
+            // An appender was to hear of no loss after its open, but must not be kept from one. Below this format
+            // level, a new leader assumes a loss for every writer that is missing.
+            let is_beside_appender = self.tree.format_level.allows(Feature::StoredSyncStates)
+                && self.leases.holders_of(inode, Right::Appender).any(|it| Some(it) != writer);
             self.edit_sync_state(inode, |state| {
                 state.dropped = Some(serial);
-                if lost > Unsynced::Appends {
+                if lost > Unsynced::Appends || is_beside_appender {
                     state.dropped_besides_appends = serial;
                 }
             });
@@ -139,6 +200,7 @@ impl Volume {
         for (inode, unstored) in std::mem::take(&mut self.unstored_sync_states) {
             self.edit_sync_state(inode, |state| *state = unstored);
         }
+        self.store_early_appends();
     }
 
     pub(super) fn sync_state(&self, inode: InodeId) -> SyncState {

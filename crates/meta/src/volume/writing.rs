@@ -86,7 +86,7 @@ impl Volume {
         let epoch = self.next_epoch();
         self.set_write_epoch(inode, WriteEpoch { epoch, owned: true, ..WriteEpoch::default() });
         self.add_writer(inode, client);
-        self.record_unsynced(inode, client, unsynced);
+        self.record_new_owner(inode, client, unsynced);
         epoch
     }
 

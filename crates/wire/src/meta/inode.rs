@@ -168,7 +168,7 @@ pub struct NewInode {
     pub wants_ownership: bool,
     /// The caller gives up its lease on the parent with this call, and would like it back.
     pub renew_parent: bool,
-    /// With `wants_ownership`: what the owner may buffer at first.
+    /// With `wants_ownership`: what the owner expects to buffer. Its `ResumeWriting` then needs no commit.
     #[serde(default)]
     pub unsynced: super::Unsynced,
 }

@@ -136,7 +136,7 @@ pub struct InodeInfo {
     /// writes can make this true.
     #[serde(default)]
     pub has_dropped_writes: bool,
-    /// With a grant of `Owned`: what the owner may buffer without a [`ResumeWriting`](super::Operation::ResumeWriting).
+    /// Always `Nothing`: a new owner buffers only after a [`ResumeWriting`](super::Operation::ResumeWriting).
     #[serde(default)]
     pub unsynced: Unsynced,
     /// Identifies the latest dropped writes that a sync has reported. The names lease covers it.
@@ -242,4 +242,7 @@ pub struct Claim {
     pub mode: LeaseMode,
     /// The client has a lock on the inode, and no call in flight that would drop it.
     pub locked: bool,
+    /// As in [`SetAppender`](super::Operation::SetAppender).
+    #[serde(default)]
+    pub is_appender: bool,
 }

@@ -375,7 +375,7 @@ pub enum Operation {
         inode: InodeId,
         /// The rights that the client needs on the inode.
         want: Want,
-        /// What the client may buffer at first, if this call makes it the owner.
+        /// What the client expects to buffer, if this call makes it the owner. Its `ResumeWriting` then needs no commit.
         #[serde(default)]
         unsynced: Unsynced,
     },
@@ -708,7 +708,7 @@ pub enum Operation {
         /// The [`InodeInfo::reported_loss`] when the descriptor was opened, or the last loss that it has reported. A
         /// later loss counts even if another descriptor has reported it.
         known_loss: Serial,
-        /// The descriptor appends, so other clients' lost appends are not its concern.
+        /// The descriptor appends, so appends that were lost while no other client was an appender are not its concern.
         is_appender: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
@@ -720,7 +720,8 @@ pub enum Operation {
         serial: Serial,
     },
     /// Comes before an owner buffers more than meta knows of, so that meta can tell which writes are dropped if the owner
-    /// is lost. After a [`Commit`] or a [`Proposal`], meta knows of nothing. Fails with [`Error::Recalled`] if the ownership has ended.
+    /// is lost. After a grant, a [`Commit`] or a [`Proposal`], meta knows of nothing. Answered with [`Reply::WriteThrough`]
+    /// if the owner may not buffer. Fails with [`Error::Recalled`] if the ownership has ended.
     ResumeWriting {
         /// The file that the client is about to write.
         inode: InodeId,
@@ -741,6 +742,14 @@ pub enum Operation {
     CheckReadersWait {
         /// The file that has been stored to.
         inode: InodeId,
+    },
+    /// Says whether the client has a descriptor that appends to the file. While it has, no other client may buffer
+    /// writes to the file. Waits for those that have returned already.
+    SetAppender {
+        /// The file that is open.
+        inode: InodeId,
+        /// False once the last such descriptor has been closed.
+        is_appender: bool,
     },
 }
 
@@ -906,7 +915,7 @@ pub enum Reply {
         /// does not count.
         as_of: Serial,
         /// Whether the application's `write` may return before the record is durable. False if an overwrite could
-        /// overtake the record.
+        /// overtake the record, or if another client is an appender.
         may_return: bool,
     },
     /// Tells the client where to write a direct append.
@@ -967,6 +976,8 @@ pub enum Reply {
     },
     /// Answers [`Operation::CheckReadersWait`] if they do not wait yet.
     StillRead,
+    /// Answers [`Operation::ResumeWriting`] if the write must be committed before it returns.
+    WriteThrough,
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

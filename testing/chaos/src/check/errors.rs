@@ -63,18 +63,19 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 /// and afterwards once through each descriptor that was already open.
 ///
 /// Another host's call needs more: a write that is not durable when it returns, and for a descriptor that was opened to
-/// append, one that was not made through such a descriptor.
+/// append, one that was made before that, and not through such a descriptor. Emptying the file clears the loss.
 fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
         |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
     let is_appender = |other: &Call| history.mode(other).is_some_and(|mode| mode.access == Access::Append);
     let is_log = on_file().any(|other| matches!(other.request, Request::Append { .. }) || is_appender(other));
-    let concerns_call = |change: &Call| {
+    let concerns_call = |change: &Call, lost_at| {
         let is_buffered = change.writes() && !is_sync(history, change);
         match is_appender(call) {
             _ if change.host == call.host || creates(change) => true,
-            true => is_buffered && !is_appender(change),
+            true if may_lose_leader_too(history, lost_at) => is_buffered,
+            true => is_buffered && !is_appender(change) && !is_beside(history, change, call),
             // A new meta leader assumes that each writer of a log which does not return had appends pending.
             false => is_buffered || is_log && change.writes(),
         }
@@ -86,6 +87,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
     // An appender's sync may leave lost appends alone, unless they are all that can explain its failure.
     let clears = |sync: &Call| {
         is_whole_sync(history, sync) && (!appends(sync) || !sync.answered() && !was_struck(history, sync))
+            || matches!(sync.request, Request::Truncate { size: 0 }) && sync.answered()
     };
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
@@ -98,7 +100,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
         let is_own_sync = |change: &Call| is_sync(history, change) && change.answered() && change.end < from;
         let is_unsynced = |change: &Call| {
             (changes_contents(change) || creates(change))
-                && concerns_call(change)
+                && concerns_call(change, from)
                 && clean_at.is_none_or(|time| change.end > time && !is_own_sync(change))
         };
         let deadline =
@@ -116,6 +118,22 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
     (is_store || matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. }))
         && (hits.iter().any(|hit| hit.may_cost_session() && is_unreported(hit.host, hit.from, hit.until))
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
+}
+
+/// Small appends that have returned because the drives were late are on their host and on meta's leader. Appenders are
+/// told if both are lost.
+fn may_lose_leader_too(history: &History, time: Time) -> bool {
+    let episode = history.timeline.episodes.iter().rfind(|episode| episode.start <= time);
+    episode.is_some_and(|episode| episode.faults > 1 || episode.kind.contains("failover"))
+}
+
+/// Whether the change began when the appender's descriptor was open already, so that it was not buffered. A
+/// new meta leader may not know of an appender that has been silent, and the previous release does not ask.
+fn is_beside(history: &History, change: &Call, appenders_call: &Call) -> bool {
+    let open = appenders_call.handle.and_then(|handle| history.call(handle));
+    open.is_some_and(|open| open.end < change.start)
+        && !was_struck(history, appenders_call)
+        && history.timeline.old_mounts.is_empty()
 }
 
 /// A change that failed may have been buffered first.
@@ -258,7 +276,7 @@ mod tests {
         for (lost, change, reporter, is_allowed) in [
             (append, record(), append, false),
             (append, record(), update, true),
-            (update, write(0, 8, 1), append, true),
+            (update, write(0, 8, 1), append, false),
             (Mode { flush: Flush::Always, ..update }, write(0, 8, 1), update, false),
             (update, Request::Punch { offset: 0, length: 8 }, update, false),
             (update, Request::Truncate { size: 0 }, update, false),
@@ -270,6 +288,21 @@ mod tests {
             sketch.hit(1);
             sketch.through(reporter, Request::Sync { data_only: false }, EIO);
             assert_eq!(verdict(&sketch).is_empty(), is_allowed, "{change:?}");
+        }
+    }
+
+    #[test]
+    fn an_appender_may_report_a_write_from_before_its_open_unless_the_file_was_emptied() {
+        for is_emptied in [false, true] {
+            let mut sketch = Sketch::default();
+            let lost = sketch.open_to_write(1, "file");
+            sketch.through(lost, write(0, 8, 1), Reply::Done);
+            sketch.hit(1);
+            sketch.call(2, "file", Request::Truncate { size: u64::from(!is_emptied) }, Reply::Done);
+            let open = Request::Open(Mode { access: Access::Append, ..Mode::default() });
+            let log = sketch.call(0, "file", open, Reply::Done).id;
+            sketch.through(log, Request::Sync { data_only: false }, EIO);
+            assert_eq!(verdict(&sketch).len(), usize::from(is_emptied));
         }
     }
 

@@ -30,7 +30,7 @@ use catena_client::{LockKind, RenameMode};
 pub use catena_harness::linearizability::Verdict;
 use catena_harness::linearizability::{Event, Model, judge};
 
-use crate::history::{Answer, Call, Geometry, Request};
+use crate::history::{Answer, Call, Geometry, Opening, Request};
 
 /// The calls are in the order in which they began.
 pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
@@ -83,7 +83,7 @@ fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
 }
 
 /// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
-/// or reported before the call. For a host that is not frail, the change must be one that may be left unsynced. A rename
+/// or reported, and no truncate removed, before the call. For a host that is not frail, the change must be one that may be left unsynced. A rename
 /// does not say which file it moves, nor a failed create which it made.
 fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
     let creates = |other: &Call| matches!(other.request, Request::Open(_, opening) if opening.create);
@@ -96,6 +96,7 @@ fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
             let is_saved = it.is_frail && change.errno().is_none() && it.errno().is_none();
             let may_skip_report = || it.errno().is_none() && has_appended(it, calls);
             matches!(it.request, Request::Sync) && (!it.is_frail || is_saved) && !may_skip_report()
+                || empties(it) && it.errno().is_none() && !it.is_frail
         })
     };
     let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
@@ -133,9 +134,32 @@ fn has_appended(call: &Call, calls: &[Call]) -> bool {
     through_descriptor(call, calls).any(|it| matches!(it.request, Request::Append { .. }))
 }
 
-/// Whether a sync says nothing of another host's change, because both descriptors append.
+fn empties(call: &Call) -> bool {
+    matches!(call.request, Request::Truncate(0) | Request::Open(_, Opening { truncate: true, .. }))
+}
+
+/// Whether a sync says nothing of another host's change, because that may have been an append which was lost before the
+/// sync's host became an appender. A mount does not tell its own appends from writes at the end while it owns the file.
 fn may_ignore(sync: &Call, change: &Call, calls: &[Call]) -> bool {
-    sync.host != change.host && has_appended(sync, calls) && has_appended(change, calls)
+    let mut appends =
+        through_descriptor(sync, calls).filter(|it| matches!(it.request, Request::Append { .. }));
+    sync.host != change.host
+        && appends.any(|append| sync.is_frail || change.time.start <= append.time.end)
+        && has_appended(change, calls)
+        && !is_overwrite(change, calls)
+}
+
+/// Whether the call is a write that certainly began inside the file, because its descriptor had written further.
+fn is_overwrite(change: &Call, calls: &[Call]) -> bool {
+    let Request::Write { at, .. } = change.request else { return false };
+    let may_shorten = |it: &&Call| empties(it) || matches!(it.request, Request::Truncate(_));
+    through_descriptor(change, calls).any(|earlier| {
+        let mut truncates = calls.iter().filter(may_shorten);
+        matches!(&earlier.request, Request::Write { at: start, cells } if start + cells.len() > at)
+            && earlier.time.end <= change.time.start
+            && earlier.errno().is_none()
+            && !truncates.any(|it| it.time.end >= earlier.time.start && it.time.start <= change.time.end)
+    })
 }
 
 /// Whether the call is its descriptor's first sync since another one made the first report of a loss while it was open.
@@ -156,11 +180,7 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
 /// may have reported the change's loss, or the file may have been emptied.
 fn is_synced(change: &Call, on_file: &[&Call], calls: &[Call]) -> bool {
-    let may_clear_error = |call: &Call| match call.request {
-        Request::Truncate(0) => true,
-        Request::Open(_, opening) => opening.truncate,
-        _ => call.errno().is_some(),
-    };
+    let may_clear_error = |call: &Call| empties(call) || call.errno().is_some();
     let later = || on_file.iter().filter(|call| call.time.end > change.time.start);
     let syncs =
         later().filter(|call| matches!(call.request, Request::Sync) && call.time.start > change.time.end);

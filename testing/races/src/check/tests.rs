@@ -1,7 +1,7 @@
 //! Histories with known verdicts. Each linearizable one is paired with a similar one that is not.
 
 use super::*;
-use crate::history::{CHUNK_BYTES, Cell, Opening};
+use crate::history::{CHUNK_BYTES, Cell};
 
 const SMALL: Geometry = Geometry { origin: 0, cell_bytes: 8 };
 
@@ -103,6 +103,32 @@ fn an_appenders_sync_leaves_the_report_of_lost_appends_to_others() {
         read(10..11, &[2]),
     ];
     assert!(is_explained(SMALL, &history));
+}
+
+#[test]
+fn an_appenders_sync_covers_later_appends_and_every_overwrite() {
+    let append =
+        |thread, time, cells| call(thread, time, Request::Append { cells, asks_where: false }, Answer::Done);
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let is_covered = |change: Call| {
+        let (written, appended) = (frail(write(0, 0..1, 0, 1..3)), frail(append(0, 2..3, 3..4)));
+        let sync = call(1, 10..11, Request::Sync, Answer::Done);
+        let calls = [written, appended, append(1, 6..7, 4..5), frail(change), sync];
+        !may_ignore(&calls[4], &calls[3], &calls)
+    };
+    assert!(is_covered(append(0, 8..9, 5..6)) && !is_covered(append(0, 4..5, 5..6)));
+    assert!(is_covered(write(0, 4..5, 1, 5..6)) && !is_covered(write(0, 4..5, 3, 5..6)));
+}
+
+#[test]
+fn emptying_a_file_clears_its_loss() {
+    let may_report = |size| {
+        let lost = Call { is_frail: true, ..write(0, 0..1, 0, 1..3) };
+        let report = call(1, 4..5, Request::Sync, Answer::Failed(libc::EIO));
+        let calls = [lost, call(1, 2..3, Request::Truncate(size), Answer::Done), report];
+        may_report_a_loss(&calls[2], &calls)
+    };
+    assert!(may_report(1) && !may_report(0));
 }
 
 #[test]

@@ -151,7 +151,14 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
     let Some(Err(Error::Rejoin { floor })) = rig.post_as_guest(Request::Join(join(None, vec![]))) else {
         panic!()
     };
-    let claim = Claim { inode, serial: Serial(0), names: true, mode: LeaseMode::Cached, locked: false };
+    let claim = Claim {
+        inode,
+        serial: Serial(0),
+        names: true,
+        mode: LeaseMode::Cached,
+        locked: false,
+        is_appender: false,
+    };
     let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
     rig.call(B, acquire(inode, Want::Own)).unwrap();
     assert!(matches!(joined, Some(Ok(Reply::Joined(joined))) if joined.lost == [inode]));

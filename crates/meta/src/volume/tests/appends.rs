@@ -193,7 +193,10 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
     rig.call(A, Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes: 2..5 }).unwrap();
     rig.fail_over();
     for writer in [A, B] {
-        rig.rejoin(writer, vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false }]);
+        rig.rejoin(
+            writer,
+            vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false, is_appender: false }],
+        );
     }
     rig.rejoin(C, vec![]);
     for offset in [CHUNK - 2, CHUNK - 1] {

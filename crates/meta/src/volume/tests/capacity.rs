@@ -42,7 +42,7 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     assert_eq!(rig.volume.load().expired_sessions as usize, MAX_EXPIRED_STATELESS + 2);
     // The writer was silent for longest, and still has its file.
     let InodeInfo { inode, serial, .. } = owned;
-    let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false };
+    let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false, is_appender: false };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
 }
 
@@ -83,7 +83,14 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
     let mut rig = Rig::new();
     let claims = Vec::from_iter((0..2000).map(|name| {
         let inode = rig.make(ROOT, &name.to_string(), Kind::File);
-        Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked: false }
+        Claim {
+            inode,
+            serial: Serial(0),
+            names: false,
+            mode: LeaseMode::None,
+            locked: false,
+            is_appender: false,
+        }
     }));
     let may_claim = |rig: &mut Rig, file, client| {
         let join = Join { predecessors: vec![ClientId(99)], ..first_join(client) };

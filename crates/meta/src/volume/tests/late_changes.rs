@@ -32,7 +32,17 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
         if fails_over {
             rig.fail_over();
             let mode = LeaseMode::SharedWrite(epoch);
-            rig.rejoin(B, vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false }]);
+            rig.rejoin(
+                B,
+                vec![Claim {
+                    inode,
+                    serial: Serial(0),
+                    names: false,
+                    mode,
+                    locked: false,
+                    is_appender: false,
+                }],
+            );
             rig.rejoin(C, vec![]);
         }
         rig.peer(B).behaviour = Behaviour::Manual;
@@ -56,7 +66,7 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         rig.pass(Duration::from_secs(1));
     }
     let mode = LeaseMode::SharedWrite(epoch);
-    let claim = Claim { inode, serial: Serial(0), names: false, mode, locked: false };
+    let claim = Claim { inode, serial: Serial(0), names: false, mode, locked: false, is_appender: false };
     assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);
 }
 

@@ -100,7 +100,14 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
     rig.pass(60 * SECOND);
     let joined = rig.rejoin(
         A,
-        vec![Claim { inode: owned.inode, serial: Serial(0), names: true, mode: mode(&owned), locked: false }],
+        vec![Claim {
+            inode: owned.inode,
+            serial: Serial(0),
+            names: true,
+            mode: mode(&owned),
+            locked: false,
+            is_appender: false,
+        }],
     );
     assert!(joined.expired && joined.lost.is_empty());
     rig.call(A, commit(&owned, 10, AfterCommit::Cache)).unwrap();
@@ -227,7 +234,14 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
     assert_eq!(
         rig.rejoin(
             A,
-            vec![Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked: true }]
+            vec![Claim {
+                inode,
+                serial: Serial(0),
+                names: false,
+                mode: LeaseMode::None,
+                locked: true,
+                is_appender: false
+            }]
         )
         .lost,
         [inode]

@@ -75,7 +75,14 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
     assert!(
         !rig.rejoin(
             B,
-            vec![Claim { inode, serial: Serial(0), names: true, mode: LeaseMode::Cached, locked: false }]
+            vec![Claim {
+                inode,
+                serial: Serial(0),
+                names: true,
+                mode: LeaseMode::Cached,
+                locked: false,
+                is_appender: false
+            }]
         )
         .expired
     );
@@ -125,7 +132,14 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
     assert!(
         rig.rejoin(
             B,
-            vec![Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::Cached, locked: false }]
+            vec![Claim {
+                inode,
+                serial: Serial(0),
+                names: false,
+                mode: LeaseMode::Cached,
+                locked: false,
+                is_appender: false
+            }]
         )
         .lost
         .is_empty()
@@ -151,7 +165,7 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
         [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
         rig.pass(2 * LEASE_EXPIRES_AFTER);
     }
-    (rig, Claim { inode, serial, names: false, mode: LeaseMode::None, locked: false })
+    (rig, Claim { inode, serial, names: false, mode: LeaseMode::None, locked: false, is_appender: false })
 }
 
 #[test]
@@ -252,7 +266,14 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
     rig.fail_over();
     rig.rejoin(
         A,
-        vec![Claim { inode, serial: owned.serial, names: true, mode: mode(&owned), locked: false }],
+        vec![Claim {
+            inode,
+            serial: owned.serial,
+            names: true,
+            mode: mode(&owned),
+            locked: false,
+            is_appender: false,
+        }],
     );
     rig.release(A, Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false });
     rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
@@ -281,7 +302,14 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
 
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
-    let claims = vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }];
+    let claims = vec![Claim {
+        inode,
+        serial,
+        names: true,
+        mode: LeaseMode::Cached,
+        locked: false,
+        is_appender: false,
+    }];
     rig.post(Request::Join(Join {
         client: C,
         floor: Some(floor),
@@ -305,7 +333,17 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
     let serial = rig.info(A, acquire(inode, Want::Read)).serial;
     rig.info(A, acquire(inode, Want::Write));
     rig.fail_over();
-    rig.rejoin(A, vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }]);
+    rig.rejoin(
+        A,
+        vec![Claim {
+            inode,
+            serial,
+            names: true,
+            mode: LeaseMode::Cached,
+            locked: false,
+            is_appender: false,
+        }],
+    );
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));
 }
 

@@ -1,5 +1,7 @@
 //! What a sync learns of other clients' writes.
 
+use catena_wire::meta::Unsynced;
+
 use super::appends::{order, rejoin_with, write_all};
 use super::writing::shared_file;
 use super::*;
@@ -143,6 +145,69 @@ fn an_appender_is_not_told_of_appends_that_were_lost_with_the_leader() {
     let Ok(Reply::DroppedWrites(serial)) = rig.call(B, sync(inode)) else { panic!("no loss") };
     rig.call(B, Operation::ClearDroppedWrites { inode, serial }).unwrap();
     assert_eq!(rig.call(B, appenders_sync), Ok(Reply::Done));
+}
+
+fn set_appender(inode: InodeId) -> Operation {
+    Operation::SetAppender { inode, is_appender: true }
+}
+
+#[test]
+fn an_owner_that_never_got_its_grant_has_lost_nothing() {
+    let mut rig = rig_that_stores_sync_states();
+    let inode = rig.make_written("log", CHUNK);
+    rig.call(A, Operation::Acquire { inode, want: Want::Own, unsynced: Unsynced::Writes }).unwrap();
+    let created = rig.make_owned(A, "created");
+    expire(&mut rig, A);
+    assert!(!has_dropped_writes(&mut rig, inode) && !has_dropped_writes(&mut rig, created.inode));
+}
+
+#[test]
+fn beside_an_appender_no_large_append_returns_early_and_a_new_leader_assumes_no_loss() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    order(&mut rig, A, inode, 1);
+    write_all(&mut rig);
+    rig.call(B, set_appender(inode)).unwrap();
+    let large =
+        Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None, caller_waits: false };
+    assert!(matches!(rig.call(A, large), Ok(Reply::OrderedDirect { may_return: false, .. })));
+    lose_with_the_leader(&mut rig);
+    assert!(!has_dropped_writes(&mut rig, inode));
+}
+
+#[test]
+fn beside_an_appender_a_small_append_returns_early_only_once_the_backlog_is_late() {
+    for is_late in [false, true] {
+        let mut rig = rig_that_stores_sync_states();
+        let (inode, _) = shared_file(&mut rig);
+        rig.call(B, set_appender(inode)).unwrap();
+        let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
+        rig.pass(Duration::from_secs(is_late.into()));
+        assert_eq!(matches!(rig.answer(call), Some(Ok(Reply::Ordered(_)))), is_late);
+        lose_with_the_leader(&mut rig);
+        assert_eq!(has_dropped_writes(&mut rig, inode), is_late);
+    }
+}
+
+#[test]
+fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    order(&mut rig, A, inode, 1);
+    rig.fail_over();
+    let claim = Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode: LeaseMode::None,
+        locked: false,
+        is_appender: true,
+    };
+    rig.rejoin(B, vec![claim]);
+    rig.rejoin(C, vec![]);
+    expire(&mut rig, A);
+    let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
+    assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 
 #[test]

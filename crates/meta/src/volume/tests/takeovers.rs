@@ -27,7 +27,7 @@ fn first_join(client: ClientId, predecessors: &[ClientId]) -> Request {
 }
 
 fn open(inode: InodeId, locked: bool) -> Claim {
-    Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked }
+    Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked, is_appender: false }
 }
 
 fn lock(inode: InodeId) -> Operation {

@@ -46,7 +46,14 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
     assert_eq!(
         rig.rejoin(
             A,
-            vec![Claim { inode, serial: Serial(0), names: false, mode: mode(&owned), locked: false }]
+            vec![Claim {
+                inode,
+                serial: Serial(0),
+                names: false,
+                mode: mode(&owned),
+                locked: false,
+                is_appender: false
+            }]
         )
         .lost,
         [inode]

@@ -510,6 +510,7 @@ impl Client {
                 names: known.names.is_some(),
                 mode: known.mode,
                 locked: false,
+                is_appender: false,
             })
         };
         let listed = |kept: &PendingAppend| {
