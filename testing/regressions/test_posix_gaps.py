@@ -4,36 +4,132 @@ import errno
 import fcntl
 import multiprocessing
 import os
+import struct
 
-from harness import MIB, attempt, checked, eventually, expect, in_process, known_issue, libc, write_file
+import pytest
+from harness import (
+    MIB,
+    attempt,
+    checked,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    write_file,
+)
+
+KEEP_SIZE, ZERO_RANGE = 0x01, 0x10
 
 
-@known_issue("gaps-beside-a-local-file-system")
+def allocate(descriptor, offset_mib, length_mib, mode=0):
+    """The error's number, or 0."""
+    outcome = attempt(lambda: checked(libc.fallocate(descriptor, mode, offset_mib * MIB, length_mib * MIB)))
+    return getattr(outcome, "errno", outcome)
+
+
 def test_fallocate_does_not_promise_more_than_the_cluster_holds(lab):
     lab.up("--drive-gib=1", mounts=1)
     descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
-    outcome = attempt(lambda: checked(libc.fallocate(descriptor, 0, 0, 4096 * MIB)))
-    expect(isinstance(outcome, OSError), f"reserving 4 GiB on drives of 1 GiB gives {outcome!r}")
+    for mode in (0, KEEP_SIZE, ZERO_RANGE):
+        outcome = allocate(descriptor, 0, 4096, mode)
+        expect(outcome == errno.ENOSPC, f"reserving 4 GiB on drives of 1 GiB gives {outcome!r}")
+    expect(os.fstat(descriptor).st_size == 0, "a refused call has changed the size")
+    assert allocate(descriptor, 0, 100) == 0
 
 
-@known_issue("gaps-beside-a-local-file-system")
-def test_a_deadlock_of_fcntl_locks_is_detected(lab):
-    lab.up()
-    write_file(lab.path(0, "file"), b"01")
-    both_hold_a_byte = multiprocessing.Barrier(2)
+def test_fallocate_needs_quota_for_the_holes_in_its_range(lab):
+    lab.up(mounts=1)
+    lab.admin("quota", "--bytes", "40M")
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, bytes(32 * MIB))
+    outcomes = [allocate(descriptor, *mib) for mib in [(0, 36), (32, 16), (0, 48)]]
+    expect(outcomes == [0, errno.EDQUOT, errno.EDQUOT], f"with 8 MiB left, the calls give {outcomes}")
+    os.close(descriptor)
+    lab.path(0, "file").unlink()
+    outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 36)
+    expect(outcome == 0, f"just after a removal, the call gives {outcome!r}")
 
-    def lock_both_bytes(host):
-        descriptor = os.open(lab.path(host, "file"), os.O_RDWR)
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, host)
-        both_hold_a_byte.wait()
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - host)
 
-    processes = [in_process(lock_both_bytes, host) for host in (0, 1)]
+@known_issue("fallocate-reserves-nothing")
+def test_fallocate_does_not_promise_the_same_space_twice(lab):
+    lab.up(mounts=1)
+    lab.admin("quota", "--bytes", "40M")
+    outcomes = [allocate(os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT), 0, 32) for name in "ab"]
+    expect(outcomes != [0, 0], "64 MiB were promised under a quota of 40 MiB")
+
+
+def lock_byte(descriptor, command, byte):
+    fcntl.fcntl(descriptor, command, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
+
+
+def errors_of_a_cycle(lab, hosts, one_file=False, before_the_last=lambda: None):
+    """Each process locks its own byte, and then waits for the next one's. It exits once that call returns."""
+    all_hold, last_may_go = multiprocessing.Barrier(len(hosts) + 1), multiprocessing.Event()
+
+    def lock_two_bytes(index):
+        def opened(byte):
+            return os.open(lab.path(hosts[index], f"file-{0 if one_file else byte}"), os.O_RDWR | os.O_CREAT)
+
+        own, following = opened(index), (index + 1) % len(hosts)
+        other = own if one_file else opened(following)
+        lock_byte(own, fcntl.F_SETLKW, index)
+        all_hold.wait()
+        if following == 0:
+            last_may_go.wait()
+        lock_byte(other, fcntl.F_SETLKW, following)
+
+    processes = [in_process(lock_two_bytes, index) for index in range(len(hosts))]
+    all_hold.wait(30)
+    before_the_last()
+    last_may_go.set()
     eventually(lambda: all(process.has_ended() for process in processes), 20)
     outcomes = [process.outcome(0) for process in processes]
-    expect(
-        errno.EDEADLK in [getattr(outcome, "errno", 0) for outcome in outcomes], f"the locks give {outcomes}"
-    )
+    return [getattr(outcome, "errno", outcome) for outcome in outcomes if outcome is not None]
+
+
+@pytest.mark.parametrize(
+    ("caller", "files"),
+    [
+        ("visible", "one"),
+        ("visible", "several"),
+        ("hidden", "several"),
+        pytest.param("hidden", "one", marks=known_issue("lock-deadlocks-go-undetected")),
+    ],
+)
+def test_a_deadlock_of_fcntl_locks_is_detected(lab, caller, files):
+    lab.up(hidden_callers=caller == "hidden")
+    for hosts in ([0, 1], [0, 0], [0, 1, 0]):
+        errors = errors_of_a_cycle(lab, hosts, files == "one")
+        expect(errors == [errno.EDEADLK], f"on the hosts {hosts}, the locks give {errors}")
+
+
+def test_a_deadlock_is_detected_by_a_new_meta_leader(lab):
+    lab.up()
+    errors = errors_of_a_cycle(lab, [0, 1], True, lambda: (lab.kill("meta-0"), lab.do("start", "meta-0")))
+    expect(errors == [errno.EDEADLK], f"the locks give {errors}")
+
+
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
+def test_open_files_that_wait_for_each_other_are_no_deadlock(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
+
+    def opened(host, name):
+        return os.open(lab.path(host, name), os.O_RDWR | os.O_CREAT)
+
+    # Each converts a shared lock, or wants the other's byte. Another thread can release either lock.
+    ranges, wholes = ([opened(host, name) for host in (0, 1)] for name in ("ranges", "whole"))
+    for host in (0, 1):
+        lock_byte(ranges[host], fcntl.F_OFD_SETLK, host)
+        fcntl.flock(wholes[host], fcntl.LOCK_SH)
+    waits = [in_thread(lock_byte, ranges[host], fcntl.F_OFD_SETLKW, 1 - host) for host in (0, 1)]
+    conversions = [in_thread(fcntl.flock, whole, fcntl.LOCK_EX) for whole in wholes]
+    expect(not eventually(lambda: any(wait.has_ended() for wait in waits), 4), "a wait has ended")
+    errors = [it.outcome(0) for it in conversions if isinstance(it.outcome(0), OSError)]
+    expect(errors == [], f"flock gives {errors}")
+    fcntl.fcntl(ranges[0], fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_UNLCK, os.SEEK_SET, 0, 1, 0))
+    expect(waits[1].outcome(20) is None, "the released lock is not granted")
 
 
 @known_issue("corrupt-frozen-chunk-blocks-writes")

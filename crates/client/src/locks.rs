@@ -1,5 +1,7 @@
 //! The calls that take, test and drop `flock` and `fcntl` locks. Meta decides every conflict.
 
+use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -17,16 +19,40 @@ const MAX_ASKERS: usize = 16;
 impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
+        self.lock_as(|| false, handle, lock, wait)
+    }
+
+    /// As [`Self::lock`], but fails with `EDEADLK` if processes wait for each other. `is_process` says whether the lock's
+    /// owner is known to be a process rather than an open file. It is asked only after a second of waiting.
+    pub fn lock_as(
+        &self,
+        is_process: impl FnOnce() -> bool,
+        handle: Handle,
+        lock: Lock,
+        wait: bool,
+    ) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
         self.core.has_used_locks.store(true, SeqCst);
-        let mut _turn = None;
+        let (mut _turn, mut detect_deadlock) = (None, false);
+        let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
+        // An open file has only one handle.
+        let is_process = LazyCell::new(|| held_through.iter().any(|&other| other != handle) || is_process());
         loop {
             let closes = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
-            match inode.session.call(Operation::Lock { inode: inode.id, lock: lock.into(), wait }) {
+            match inode.session.call(Operation::Lock {
+                inode: inode.id,
+                lock: lock.into(),
+                wait,
+                detect_deadlock,
+            }) {
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => {
                     _turn = None;
-                    _turn = Turn::wait(inode, &lock)?;
+                    detect_deadlock = lock.family == LockFamily::Posix && *is_process;
+                    // Meta finds a deadlock only if all the holders in it keep asking.
+                    if !detect_deadlock || held_through.is_empty() {
+                        _turn = Turn::wait(inode, &lock)?;
+                    }
                 }
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
@@ -70,6 +96,13 @@ impl Core {
             Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
         }
         Ok(())
+    }
+
+    /// The handles through which the lock's owner holds locks, on any file.
+    fn handles_of_owner(&self, lock: &Lock) -> Vec<Handle> {
+        let mut seen = HashSet::new();
+        let files = self.handles.all().into_iter().filter(|file| seen.insert(file.inode.id));
+        files.flat_map(|file| Vec::from_iter(file.inode.state.lock().locks.handles_of_owner(lock))).collect()
     }
 
     pub fn has_lost_lock(&self, state: &State) -> bool {
@@ -180,7 +213,12 @@ impl PendingUnlocks {
                 let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start, end }.into();
                 // An unlock fails only if the lock is gone already, with the file or with the session.
                 let _ = interrupt::shielded(|| {
-                    inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
+                    inode.session.call(Operation::Lock {
+                        inode: inode.id,
+                        lock,
+                        wait: false,
+                        detect_deadlock: false,
+                    })
                 });
             }
             let mut state = inode.state.lock();

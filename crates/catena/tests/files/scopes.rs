@@ -373,7 +373,10 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
         assert_eq!(session.ask(meta::Request::Backup { from: 0 }), Err(Error::NeedsAdmin));
     }
     let lock = meta::Lock { flock: true, owner: 1, kind: meta::LockKind::Read, first: 0, last: 9, pid: 0 };
-    assert_eq!(reader.call(Operation::Lock { inode: readable, lock, wait: false }), Err(Error::MayNotLock));
+    assert_eq!(
+        reader.call(Operation::Lock { inode: readable, lock, wait: false, detect_deadlock: false }),
+        Err(Error::MayNotLock)
+    );
 
     let theirs = site.owner.lookup(site.teams, b"theirs").unwrap().inode;
     let look_up = |parent, name: &str| Operation::Lookup { parent, name: name.into(), want: Want::Name };

@@ -108,8 +108,13 @@ impl HeldLocks {
 
     /// Whether the lock's owner holds any lock of that family.
     pub fn is_holder(&self, lock: &Lock) -> bool {
-        let holding = self.holders.get(&(lock.family, lock.owner));
-        holding.is_some_and(|holding| holding.handles.values().any(|ranges| !ranges.is_empty()))
+        self.handles_of_owner(lock).next().is_some()
+    }
+
+    /// The handles through which the lock's owner holds locks of that family.
+    pub fn handles_of_owner(&self, lock: &Lock) -> impl Iterator<Item = Handle> {
+        let handles = self.holders.get(&(lock.family, lock.owner)).into_iter().flat_map(|it| &it.handles);
+        handles.filter(|(_, ranges)| !ranges.is_empty()).map(|(&handle, _)| handle)
     }
 
     /// The handles through which a lock has been requested.

@@ -356,7 +356,7 @@ impl Volume {
             Operation::Publish(publication) => {
                 self.publish(client, publication).map(done).map_err(AttemptError::Fail)
             }
-            Operation::Lock { inode, lock, wait } => self.lock(waiter, *inode, *lock, *wait).map(done),
+            Operation::Lock { inode, lock, wait, .. } => self.lock(waiter, *inode, *lock, *wait).map(done),
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.
         if outcome != (Outcome::Reserved { extends: false }) {

@@ -3,7 +3,11 @@
 //! No change that a holder has made can overtake the next holder's. A live client sees to that before each of its calls
 //! returns. A holder that is lost loses its write lease with its locks, and the next lock waits until nobody can use
 //! the file before it has been fenced.
+//!
+//! Deadlocks are found among the calls that are parked here. Each waiter calls again every second, so a new leader
+//! needs no state for that, and a process that has stopped waiting is never taken for a waiter.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catena_types::{ClientId, FormatLevel, InodeId};
@@ -24,6 +28,8 @@ const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The clients that know this format level also know [`Notice::QueryLocks`].
 const QUERIES_FROM: FormatLevel = FormatLevel(4);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
+/// The most waits that one search for a deadlock follows. Linux follows ten.
+const MAX_WAITS_FOLLOWED: usize = 256;
 
 impl HeldLock {
     fn same_holder(&self, other: &Self) -> bool {
@@ -76,6 +82,10 @@ impl Volume {
             if !wait {
                 self.await_confirmation(waiter, inode, blocker.client)?;
             }
+            // The last call of a cycle to arrive finds all the others parked.
+            if waited.is_zero() && self.closes_cycle(waiter) {
+                return Err(Error::Deadlock.into());
+            }
             let may_wait = wait && waited < LOCK_WAIT;
             if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
@@ -95,6 +105,24 @@ impl Volume {
         }
         self.set_locks(inode, locks);
         Ok(())
+    }
+
+    /// Whether a process would wait for itself, through other processes that wait.
+    fn closes_cycle(&self, waiter: &Waiter) -> bool {
+        let Some((inode, caller)) = waiter.awaited_lock() else { return false };
+        let (mut waits, mut seen) = (vec![(inode, caller)], BTreeSet::new());
+        for _ in 0..MAX_WAITS_FOLLOWED {
+            let Some((inode, wanted)) = waits.pop() else { break };
+            for held in self.tree.locks(inode).iter().filter(|held| held.blocks(&wanted)) {
+                if held.same_holder(&caller) {
+                    return true;
+                }
+                if seen.insert((held.client, held.lock.owner)) {
+                    waits.extend(self.waiters.locks_awaited_by(held));
+                }
+            }
+        }
+        false
     }
 
     pub(super) fn test_lock(&mut self, waiter: &Waiter, inode: InodeId, lock: Lock) -> Attempt<Reply> {

@@ -8,6 +8,7 @@ use catena_wire::meta::{Operation, Serial, Want};
 
 use super::AttemptError;
 use super::grants::CallContext;
+use crate::tree::HeldLock;
 
 /// The most bytes in waiting calls. A large call uses the server's budget for large requests while it waits,
 /// and the other calls need some of that budget.
@@ -38,6 +39,16 @@ impl Waiter {
         matches!(self.operation, Operation::Acquire { want: Want::WriteBack, .. })
     }
 
+    /// The lock that a process waits for.
+    pub fn awaited_lock(&self) -> Option<(InodeId, HeldLock)> {
+        match self.operation {
+            Operation::Lock { inode, lock, wait: true, detect_deadlock: true } if !lock.flock => {
+                Some((inode, HeldLock { client: self.client, lock }))
+            }
+            _ => None,
+        }
+    }
+
     pub fn context(&self) -> CallContext {
         let reads_only = matches!(
             self.operation,
@@ -60,6 +71,8 @@ pub struct Waiters {
     parked: BTreeMap<InodeId, Vec<Waiter>>,
     /// The total size of the large appends among the parked calls.
     bulk_bytes: usize,
+    /// The locks that processes wait for, by client, owner and the call's sequence number.
+    awaited_locks: BTreeMap<(ClientId, u64, u64), (InodeId, HeldLock)>,
     /// Inodes whose parked calls are due another attempt.
     woken: BTreeSet<InodeId>,
     /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or
@@ -83,6 +96,9 @@ impl Waiters {
 
     pub fn park(&mut self, inode: InodeId, waiter: Waiter) {
         self.bulk_bytes += waiter.bulk_bytes();
+        if let Some((inode, wanted)) = waiter.awaited_lock() {
+            self.awaited_locks.insert((waiter.client, wanted.lock.owner, waiter.sequence), (inode, wanted));
+        }
         let parked = self.parked.entry(inode).or_default();
         if waiter.is_for_stores() {
             self.blocked.insert(inode);
@@ -104,6 +120,15 @@ impl Waiters {
 
     pub fn uncount(&mut self, waiter: &Waiter) {
         self.bulk_bytes -= waiter.bulk_bytes();
+        if let Some((_, wanted)) = waiter.awaited_lock() {
+            self.awaited_locks.remove(&(waiter.client, wanted.lock.owner, waiter.sequence));
+        }
+    }
+
+    /// The locks for which the holder of `held` waits, if it is a process.
+    pub fn locks_awaited_by(&self, held: &HeldLock) -> impl Iterator<Item = (InodeId, HeldLock)> {
+        let call = |sequence| (held.client, held.lock.owner, sequence);
+        self.awaited_locks.range(call(0)..=call(u64::MAX)).map(|(_, &awaited)| awaited)
     }
 
     pub fn wake(&mut self, inode: InodeId) {

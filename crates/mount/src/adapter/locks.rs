@@ -7,6 +7,7 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{FileLock, LOCK_FLOCK, LockIn};
+use crate::fuse::caller::{self, SystemCall};
 use crate::workers::MAX_THREADS;
 
 /// Each waiter is a thread. Some must be left for the holder, or it could never unlock.
@@ -42,10 +43,12 @@ impl Adapter {
         self.client.lock(Handle(request.handle), parse(request)?, false).errno()
     }
 
-    pub(super) fn await_lock(&self, request: LockIn) -> Result<()> {
+    pub(super) fn await_lock(&self, thread: u32, request: LockIn) -> Result<()> {
         let lock = parse(request)?;
         let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MAX_WAITERS;
-        let outcome = self.client.lock(Handle(request.handle), lock, may_wait).errno();
+        // The request for an open file's lock looks the same, and any thread can release such a lock.
+        let is_process = || caller::system_call(thread) == Some(SystemCall::AwaitProcessLock);
+        let outcome = self.client.lock_as(is_process, Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
         outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })
     }

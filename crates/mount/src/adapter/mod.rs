@@ -282,7 +282,7 @@ impl Adapter {
 
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
             opcode::SETLK => self.lock(arguments.take()?).map(encode),
-            opcode::SETLKW => self.await_lock(arguments.take()?).map(encode),
+            opcode::SETLKW => self.await_lock(header.pid, arguments.take()?).map(encode),
             opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),

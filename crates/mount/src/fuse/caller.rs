@@ -145,6 +145,8 @@ pub enum SystemCall {
         /// `None` if the call has no path.
         path: Option<u64>,
     },
+    /// `fcntl` with `F_SETLKW`.
+    AwaitProcessLock,
     Other,
 }
 
@@ -240,6 +242,9 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_io_destroy, _) => SystemCall::IoDestroy,
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
+        (libc::SYS_fcntl, &[_, command, ..]) if command as i32 == libc::F_SETLKW => {
+            SystemCall::AwaitProcessLock
+        }
         (libc::SYS_renameat2, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_rename, &[old, new, ..]) => SystemCall::Rename { paths: [old, new] },

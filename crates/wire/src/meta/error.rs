@@ -190,6 +190,9 @@ pub enum Error {
         "a host has lost writes to the file that had not been synced; 'sync FILE' accepts the file as it is"
     )]
     DroppedWrites,
+    /// The lock's holder waits, directly or through others, for a lock that the caller holds.
+    #[error("waiting for the lock would deadlock")]
+    Deadlock,
 }
 
 impl Error {
@@ -213,6 +216,7 @@ impl Error {
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
             Self::ByteQuota | Self::FileQuota => libc::EDQUOT,
             Self::WouldBlock => libc::EAGAIN,
+            Self::Deadlock => libc::EDEADLK,
             Self::TooManyLocks | Self::MayNotLock => libc::ENOLCK,
             Self::ReadOnly | Self::Immutable => libc::EROFS,
             Self::NotFinalised => libc::EOPNOTSUPP,

@@ -629,6 +629,10 @@ pub enum Operation {
         /// Lets meta wait for about a second before it reports a conflict. The client then checks for signals and calls
         /// again.
         wait: bool,
+        /// The owner is a process, and can release nothing while it waits. A cycle of such waits ends with
+        /// [`Error::Deadlock`].
+        #[serde(default)]
+        detect_deadlock: bool,
     },
     /// Finds a lock that would conflict, as `F_GETLK` does. Answered with [`Reply::Conflict`].
     TestLock {

@@ -7,7 +7,7 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 fn lock(inode: InodeId) -> Operation {
     let lock = Lock { flock: true, owner: 1, kind: LockKind::Write, first: 0, last: u64::MAX, pid: 1 };
-    Operation::Lock { inode, lock, wait: false }
+    Operation::Lock { inode, lock, wait: false, detect_deadlock: false }
 }
 
 impl Rig {

@@ -10,6 +10,7 @@ fn lock(inode: InodeId, kind: LockKind, bytes: (u64, u64), wait: bool) -> Operat
         inode,
         lock: Lock { flock: false, owner: 1, kind, first: bytes.0, last: bytes.1, pid: 9 },
         wait,
+        detect_deadlock: false,
     }
 }
 
@@ -215,7 +216,7 @@ fn byte_range_locks_split_merge_and_wait() {
     assert_eq!((rig.answer(waiting), rig.volume.tree.locks[&inode].len()), (Some(Ok(Reply::Done)), 1));
 
     let whole = Lock { flock: true, owner: 1, kind: LockKind::Write, first: 0, last: u64::MAX, pid: 9 };
-    rig.call(B, Operation::Lock { inode, lock: whole, wait: false }).unwrap();
+    rig.call(B, Operation::Lock { inode, lock: whole, wait: false, detect_deadlock: false }).unwrap();
     let test = Operation::TestLock { inode, lock: whole };
     assert_eq!(rig.call(C, test), Ok(Reply::Conflict(Some(Lock { pid: 0, ..whole }))));
 }

@@ -31,7 +31,7 @@ fn open(inode: InodeId, locked: bool) -> Claim {
 }
 
 fn lock(inode: InodeId) -> Operation {
-    Operation::Lock { inode, lock: LOCK, wait: false }
+    Operation::Lock { inode, lock: LOCK, wait: false, detect_deadlock: false }
 }
 
 impl Rig {
@@ -103,8 +103,12 @@ fn locks_and_open_files_survive_a_crash_or_a_failover_at_each_step_of_a_takeover
 
         assert_eq!([kept, closed].map(|inode| rig.volume.tree.inode(inode).is_ok()), [true, false]);
         assert_eq!(rig.call(A, unlink("locked")), Err(Error::SessionEnded));
-        let unlock =
-            Operation::Lock { inode: locked, lock: Lock { kind: LockKind::Unlock, ..LOCK }, wait: false };
+        let unlock = Operation::Lock {
+            inode: locked,
+            lock: Lock { kind: LockKind::Unlock, ..LOCK },
+            wait: false,
+            detect_deadlock: false,
+        };
         rig.call(SECOND_SUCCESSOR, unlock).unwrap();
         rig.call(B, lock(locked)).unwrap();
     }
@@ -150,11 +154,19 @@ fn a_call_that_was_waiting_when_its_sender_died_never_takes_effect() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 1);
     rig.call(B, lock(inode)).unwrap();
-    let ticket = rig.send(A, Operation::Lock { inode, lock: LOCK, wait: true });
+    let ticket = rig.send(A, Operation::Lock { inode, lock: LOCK, wait: true, detect_deadlock: false });
     rig.take_over(SUCCESSOR, &[A], vec![]);
     assert_eq!(rig.answer(ticket), Some(Err(Error::SessionEnded)));
-    rig.call(B, Operation::Lock { inode, lock: Lock { kind: LockKind::Unlock, ..LOCK }, wait: false })
-        .unwrap();
+    rig.call(
+        B,
+        Operation::Lock {
+            inode,
+            lock: Lock { kind: LockKind::Unlock, ..LOCK },
+            wait: false,
+            detect_deadlock: false,
+        },
+    )
+    .unwrap();
     rig.call(C, lock(inode)).unwrap();
 }
 

@@ -214,7 +214,7 @@ fn ordinary_calls_change_neither_a_snapshot_nor_its_container() {
         assert_eq!(rig.call(A, operation.clone()), Err(Error::Immutable), "{operation:?}");
     }
     let lock = Lock { flock: true, owner: 1, kind: LockKind::Read, first: 0, last: u64::MAX, pid: 1 };
-    rig.call(A, Operation::Lock { inode, lock, wait: false }).unwrap();
+    rig.call(A, Operation::Lock { inode, lock, wait: false, detect_deadlock: false }).unwrap();
     rig.call(A, remove(tree, "file", false)).unwrap();
     assert_eq!(rig.call(A, remove(ROOT, "tree", true)), Err(Error::HasSnapshots));
     rig.call(A, delete_snapshot(tree, "s")).unwrap();
