@@ -1,8 +1,10 @@
 """What survives the death of one of a mount's two processes."""
 
 import os
+import re
 import resource
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -12,7 +14,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     libc,
     read_file,
     wait_until,
@@ -63,16 +64,68 @@ def test_the_mount_survives_a_crash_long_after_its_recovery_table_was_full(lab):
     expect(found == b"data", f"after the crash, a read gives {found!r}")
 
 
-@known_issue("gaps-beside-a-local-file-system")
-def test_open_files_survive_the_death_of_the_supervisor(lab):
-    lab.up(mounts=1)
-    write_file(lab.path(0, "file"), b"data")
-    descriptor, supervisor = os.open(lab.path(0, "file"), os.O_RDONLY), lab.supervisor("mount-0")
+def replace_supervisor(log, supervisor):
+    """Kills a supervisor, and returns the next."""
+
+    def started():
+        return re.findall(r"process (\d+) is now the mount's supervisor", log())
+
+    before = len(started())
     os.kill(supervisor, signal.SIGKILL)
-    for _ in range(50):
+    expect(eventually(lambda: len(started()) > before), "no new supervisor starts")
+    return int(started()[-1])
+
+
+def test_open_files_survive_the_death_of_the_supervisor(lab):
+    lab.up()
+    descriptor, supervisor = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT), lab.supervisor("mount-0")
+    serving = lab.pid("mount-0")
+    for data in (b"once", b"more"):
+        os.pwrite(descriptor, data, 0)
+        supervisor = replace_supervisor(lambda: lab.log("mount-0"), supervisor)
         found = attempt(os.pread, descriptor, 4, 0)
-        expect(found == b"data", f"a read gives {found!r}")
-        time.sleep(0.1)
+        expect(found == data, f"a read gives {found!r}")
+        expect(attempt(os.fsync, descriptor) is None, "an unsynced write was lost")
+    assert lab.pid("mount-0") == serving
+
+    for replace in (
+        lambda pid: os.kill(pid, signal.SIGKILL),
+        lambda _: lab.catena("remount", lab.path(0, "")),
+    ):
+        serving = lab.pid("mount-0")
+        replace(serving)
+        found = attempt(os.pread, descriptor, 4, 0)
+        expect(found == b"more", f"once the serving process is replaced too, a read gives {found!r}")
+        wait_until(lambda: lab.pid("mount-0") != serving, "another process serves")  # noqa: B023
+        supervisor = replace_supervisor(lambda: lab.log("mount-0"), supervisor)
+
+    os.pwrite(descriptor, b"last", 0)
+    os.kill(supervisor, signal.SIGTERM)
+    expect(eventually(lambda: not lab.is_running("mount-0")), "the new supervisor does not stop the mount")
+    expect(read_file(lab.path(1, "file")) == b"last", "the last write is lost")
+
+
+def test_a_new_supervisor_tells_systemd_that_it_is_the_main_process(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    systemd = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    systemd.bind("\0systemd")
+    systemd.settimeout(30)
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    mount = lab.spawn("env", "NOTIFY_SOCKET=@systemd", lab.binary, "mount", *cluster, "--cache-mib=64", point)
+    assert systemd.recv(100) == b"READY=1"
+    mount.kill(signal.SIGKILL)
+    message = attempt(systemd.recv, 100)
+    expect(isinstance(message, bytes) and message.startswith(b"MAINPID="), f"systemd hears {message!r}")
+    write_file(point / "file", b"data")
+    # A second signal must end the serving process too, which would otherwise start yet another supervisor.
+    main = int(message.split(b"=")[1])
+    for sent in (signal.SIGSTOP, signal.SIGTERM, signal.SIGINT, signal.SIGCONT):
+        os.kill(main, sent)
+    expect(
+        eventually(lambda: isinstance(attempt(os.listdir, point), OSError) or not point.is_mount()),
+        "it serves on",
+    )
 
 
 def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):

@@ -114,16 +114,21 @@ impl Directory {
         replace(&self.root.join("run/cuts"), &serde_json::to_string(cuts)?)
     }
 
-    /// The node's process, if it is alive.
+    /// The node's process, if it is alive. For a mount that has outlived its first supervisor, it is the serving process.
     pub(crate) fn process(&self, node: Node) -> Option<Process> {
+        let first = self.first_process(node)?;
+        if first.is_alive() { Some(first) } else { self.serving_process(node).filter(|it| !it.is_dying()) }
+    }
+
+    fn first_process(&self, node: Node) -> Option<Process> {
         let running: Running = self.load_transient(&node.to_string())?;
-        (self.identity().ok() == Some(running.owner) && running.process.is_alive()).then_some(running.process)
+        (self.identity().ok() == Some(running.owner)).then_some(running.process)
     }
 
     /// The process that does the node's work: a mount's serving process, or any other node's only process.
     pub(crate) fn serving_process(&self, node: Node) -> Option<Process> {
         let id = fs::read_to_string(self.pid_file(node)).ok()?.trim().parse().ok()?;
-        self.process(node)?.member(id).filter(Process::is_alive)
+        self.first_process(node)?.member(id).filter(Process::is_alive)
     }
 
     /// A mount keeps its serving process's ID there itself.

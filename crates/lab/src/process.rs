@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, kill_process_group, setsid, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, getpgid, kill_process, kill_process_group, setsid, waitpid};
 use serde::{Deserialize, Serialize};
 
 use crate::{Confinement, poll};
@@ -53,8 +53,13 @@ impl Process {
         Ok(Self { id, start_tick: stat.start_tick, boot: boot() })
     }
 
-    /// The process with this ID, if it is in the session that this process leads.
+    /// The process with this ID, if it is in the session that this process leads or has led. An ID is not reused while its
+    /// session has members.
     pub fn member(&self, id: u32) -> Option<Self> {
+        let is_reused = stat(format!("/proc/{}", self.id)).is_some_and(|it| it.start_tick != self.start_tick);
+        if is_reused || boot() != self.boot {
+            return None;
+        }
         let stat = stat(format!("/proc/{id}")).filter(|stat| stat.session == self.id)?;
         Some(Self { id, start_tick: stat.start_tick, boot: boot() })
     }
@@ -88,10 +93,10 @@ impl Process {
         threads.filter_map(|thread| stat(thread.path())).all(|stat| !matches!(stat.state, 'R' | 'S'))
     }
 
-    /// Signals the process group that it leads, which has a mount's serving processes too. Does nothing to a process
+    /// Signals its process group, which has a mount's serving processes too. Does nothing to a process
     /// that has ended.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        self.send(signal, kill_process_group)
+        self.send(signal, |pid, signal| kill_process_group(getpgid(Some(pid))?, signal))
     }
 
     /// Signals this process alone.

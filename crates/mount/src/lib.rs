@@ -19,6 +19,7 @@ mod fuse;
 pub mod fuzzing;
 mod gate;
 mod kernel;
+mod link;
 mod memory;
 mod metrics;
 mod root;
@@ -32,6 +33,7 @@ use std::path::PathBuf;
 
 pub use crate::fuse::{FILE_SYSTEM_TYPES, check_device, wanted_pages};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
+use crate::supervisor::succession::STAGE_VARIABLE;
 pub use crate::supervisor::{Remount, RunningMount};
 
 /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM.
@@ -78,18 +80,21 @@ pub struct Config {
 /// Mounts, calls `on_ready`, and serves until the file system is unmounted or a signal arrives. Buffered writes are
 /// flushed before it returns. `settings` is the text of the configuration file.
 ///
+/// `on_ready` is told whether this process replaces a supervisor that was killed.
+///
 /// This runs the calling program again, with the same arguments, and that process must call this function too.
-pub fn run(config: Config, settings: &str, on_ready: impl FnOnce()) -> anyhow::Result<()> {
+pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyhow::Result<()> {
     if config.syncfs {
         fuse::prepare_for_syncfs()?;
     }
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),
+        Err(_) if std::env::var_os(STAGE_VARIABLE).is_some() => supervisor::succeed(|| on_ready(true)),
         Err(_) => {
             if !config.allow_split_calls {
                 fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
             }
-            supervisor::run(&config.mount_point, config.pid_file, on_ready)
+            supervisor::run(&config.mount_point, config.pid_file, || on_ready(false))
         }
     }
 }
@@ -98,7 +103,7 @@ fn request_bytes(max_request_kib: Option<u32>) -> usize {
     max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10)
 }
 
-/// In a serving process that is restarted after a crash: the text to use in place of the configuration file's.
+/// In a process that replaces one that has died: the text to use in place of the configuration file's.
 pub fn inherited_settings() -> Option<String> {
     std::env::var(SETTINGS_VARIABLE).ok()
 }
@@ -107,5 +112,5 @@ pub fn inherited_settings() -> Option<String> {
 pub fn report_to_supervisor(error: impl std::fmt::Display) -> bool {
     let report = Report::Failed { reason: format!("{error:#}").trim().into() };
     std::env::var_os(ROLE_VARIABLE).is_some()
-        && Channel::to_supervisor().and_then(|channel| channel.send(&report, &[])).is_ok()
+        && Channel::on_standard_input().and_then(|channel| channel.send(&report, &[])).is_ok()
 }

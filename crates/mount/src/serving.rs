@@ -4,7 +4,7 @@
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -14,15 +14,14 @@ use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
 use catena_types::{Buffer, Moment};
 use catena_wire::Credentials;
-use rustix::process::Signal;
-use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::{Device, MappedNodes, ReadAheadSetting, reply_memory, slots};
+use crate::fuse::{Device, MappedNodes, reply_memory, slots};
+use crate::link::Link;
 use crate::memory::Memory;
-use crate::supervisor::protocol::{Channel, MountOptions, Order, REPLACEMENT, RESTART, Report};
-use crate::supervisor::{OOM_SCORE_FILE, STOP_SIGNALS, exit_at_once};
+use crate::supervisor::protocol::{MountOptions, Order, REPLACEMENT, RESTART, Report};
+use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
 use crate::{Config, metrics, root};
 
@@ -46,13 +45,6 @@ pub enum Event {
     Failed(std::io::Error),
 }
 
-/// The connection to the supervisor.
-struct Link {
-    channel: Arc<Channel>,
-    events: Receiver<Event>,
-    sender: SyncSender<Event>,
-}
-
 struct Server {
     client: Client,
     table: RecoveryTable,
@@ -62,6 +54,7 @@ struct Server {
 /// `role` is the value of `ROLE_VARIABLE`, and `settings` the text of the configuration file.
 pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
     let link = Link::open()?;
+    exit_in_place_of_dumping_core()?;
     if role == RESTART {
         // Calls wait while the cluster cannot be reached, as they would have without the crash.
         config.client.wait_seconds = u32::MAX;
@@ -70,16 +63,16 @@ pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
         check_credentials_are_elsewhere(&config)?;
     }
     let server = Server::start(config, settings, &link)?;
-    link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd().try_clone_to_owned()?))?;
+    link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd()))?;
     loop {
         match link.events.recv()? {
             Event::Ordered(Order::HandOver {}, _) => match server.hand_over() {
                 Ok(()) => return link.report(Report::HandedOver {}),
                 Err(error) => link.report(Report::StillServing { reason: format!("{error:#}") })?,
             },
-            Event::Ordered(Order::Stop {}, _) => return server.stop(),
+            Event::Ordered(Order::Stop {}, _) => return server.stop(&link),
             Event::Ordered(order, _) => bail!("the supervisor has sent {order:?} out of turn"),
-            Event::Unmounted => return link.report(Report::Unmounted {}).and_then(|()| server.stop()),
+            Event::Unmounted => return link.report(Report::Unmounted {}).and_then(|()| server.stop(&link)),
             Event::Failed(error) => return Err(error).context("cannot read from /dev/fuse"),
         }
     }
@@ -121,21 +114,47 @@ impl Server {
         };
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());
-        let socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
-        link.report_with(Report::Prepared { options, settings, proc_id: proc_id() }, socket)?;
+        let metrics_socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
+        let report =
+            Report::Prepared { options: options.clone(), settings: settings.clone(), proc_id: proc_id() };
+        link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
-        let table = link.await_table()?;
+        let table_file = link.await_table()?;
+        let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
-        let (device, slots, read_ahead) = link.await_device()?;
-        let (device, copy_bytes) = (Arc::new(device), (config.mapping_copies_mib as usize) << 20);
+        let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
+            bail!("the supervisor has not sent /dev/fuse");
+        };
+        let mut descriptors = descriptors.into_iter();
+        let (device_file, slots_file) =
+            descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
+        let read_ahead_file = descriptors.next();
+        let read_ahead = read_ahead_file.as_ref().map(OwnedFd::try_clone).transpose()?.map(Into::into);
+        let slots = slots::open(&slots_file).context("cannot map the request slots")?;
+        let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
+        let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
+        if let Some(mount) = mount {
+            let descriptors = Descriptors {
+                table: table_file,
+                device: device_file,
+                slots: slots_file,
+                mapped_nodes: adapter.mapped.as_fd().try_clone_to_owned()?,
+                read_ahead: read_ahead_file,
+                metrics_socket,
+            };
+            link.outlive_supervisor(
+                Succession { mount, options, negotiated, proc_id: proc_id(), settings },
+                descriptors,
+            )?;
+        }
         let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
         Ok(Self { client, table, workers })
     }
@@ -179,7 +198,8 @@ impl Server {
         Ok(())
     }
 
-    fn stop(&self) -> Result<()> {
+    fn stop(&self, link: &Link) -> Result<()> {
+        link.do_without_supervisor();
         self.client.end_stores()?;
         self.workers.stop();
         self.client.shutdown().context("unmounted, but some writes that were never synced are lost")
@@ -193,49 +213,6 @@ impl Drop for Server {
     }
 }
 
-impl Link {
-    fn open() -> Result<Self> {
-        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        // The kernel has named this process after the descriptor from which it was started.
-        rustix::thread::set_name(c"catena")?;
-        let (channel, (sender, events)) = (Arc::new(Channel::to_supervisor()?), sync_channel(1));
-        forward_orders(channel.clone(), sender.clone())?;
-        forward_signals(channel.clone())?;
-        exit_in_place_of_dumping_core()?;
-        Ok(Self { channel, events, sender })
-    }
-
-    fn report(&self, report: Report) -> Result<()> {
-        self.report_with(report, None)
-    }
-
-    fn report_with(&self, report: Report, descriptor: Option<OwnedFd>) -> Result<()> {
-        let descriptor = descriptor.as_ref().map(AsFd::as_fd);
-        self.channel.send(&report, descriptor.as_slice()).context("cannot reach the supervisor")
-    }
-
-    fn await_table(&self) -> Result<RecoveryTable> {
-        let Event::Ordered(Order::Resume { oom_score_adjustment }, descriptors) = self.events.recv()? else {
-            bail!("the supervisor has not sent the recovery table");
-        };
-        if let Some(adjustment) = oom_score_adjustment {
-            let _ = std::fs::write(OOM_SCORE_FILE, adjustment.to_string());
-        }
-        let file = descriptors.into_iter().next().context("the recovery table is missing")?;
-        RecoveryTable::open(file).context("cannot open the recovery table")
-    }
-
-    fn await_device(&self) -> Result<(Device, Vec<slots::Slot>, Option<ReadAheadSetting>)> {
-        let Event::Ordered(Order::Serve { negotiated }, descriptors) = self.events.recv()? else {
-            bail!("the supervisor has not sent /dev/fuse");
-        };
-        let mut descriptors = descriptors.into_iter();
-        let (device, slots) = descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
-        let slots = slots::open(&slots).context("cannot map the request slots")?;
-        Ok((Device::inherit(device, negotiated), slots, descriptors.next().map(Into::into)))
-    }
-}
-
 /// Has the supervisor drop the mapped pages if this process is not running when it should begin to.
 fn keep_setting_deadline(client: Client, mapped: Arc<MappedNodes>) -> std::io::Result<()> {
     let repeat = move || {
@@ -246,31 +223,6 @@ fn keep_setting_deadline(client: Client, mapped: Arc<MappedNodes>) -> std::io::R
         }
     };
     std::thread::Builder::new().name("deadline".into()).spawn(repeat).map(drop)
-}
-
-fn forward_orders(channel: Arc<Channel>, events: SyncSender<Event>) -> std::io::Result<()> {
-    let forward = move || {
-        while let Ok((order, descriptors)) = channel.receive() {
-            let _ = events.send(Event::Ordered(order, descriptors));
-        }
-        // The supervisor has died, perhaps before the parent-death signal was set.
-        std::process::exit(1)
-    };
-    std::thread::Builder::new().name("orders".into()).spawn(forward).map(drop)
-}
-
-/// A signal means the same to both processes, and one that reaches both, as from a terminal, counts once.
-fn forward_signals(channel: Arc<Channel>) -> std::io::Result<()> {
-    let mut signals = Signals::new(STOP_SIGNALS)?;
-    let forward = move || {
-        let mut signals = signals.forever();
-        signals.next();
-        let _ = channel.send(&Report::StopRequested {}, &[]);
-        if let Some(signal) = signals.next() {
-            exit_at_once(signal);
-        }
-    };
-    std::thread::Builder::new().name("signals".into()).spawn(forward).map(drop)
 }
 
 /// Before it dumps core, the kernel waits for every thread to stop, even if core files are turned off. A thread that

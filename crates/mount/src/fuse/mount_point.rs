@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
+use serde::{Deserialize, Serialize};
 
 use super::ReadAheadSetting;
 use super::block_mount::{LoopDevice, hold_until_exit};
@@ -28,7 +29,7 @@ const BLOCK_TYPE: &str = "fuseblk.catena";
 pub const FILE_SYSTEM_TYPES: [&str; 2] = [PLAIN_TYPE, BLOCK_TYPE];
 
 /// The major and minor number that identify a mount on its host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeviceNumber(pub u32, pub u32);
 
 /// A directory that is fit to mount on.
@@ -90,10 +91,18 @@ impl MountPoint {
 }
 
 impl Mounted {
+    /// What another process has mounted.
+    pub fn inherit(path: PathBuf) -> Self {
+        Self(Some(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.as_deref().expect("only `forget` removes the path")
+    }
+
     /// Sends no request to the mount.
     pub fn device_number(&self) -> std::io::Result<DeviceNumber> {
-        let path = self.0.as_deref().ok_or(Errno::NOENT)?;
-        let root = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        let root = statx(CWD, self.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         Ok(DeviceNumber(root.stx_dev_major, root.stx_dev_minor))
     }
 

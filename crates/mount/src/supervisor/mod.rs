@@ -2,7 +2,7 @@
 //!
 //! It mounts, and holds `/dev/fuse`, the recovery table and the request slots. While it holds `/dev/fuse`, calls wait
 //! for a serving process instead of failing. It is on no request's path and never talks to the cluster, so it has
-//! little reason to crash or to be upgraded.
+//! little reason to crash or to be upgraded. If it is killed, the serving process [starts another](succession).
 //!
 //! Invariant: at most one serving process has been given the recovery table and can still run.
 
@@ -10,9 +10,12 @@ mod backoff;
 mod control;
 mod process;
 pub mod protocol;
+pub mod succession;
 mod watchdog;
 
+use std::ffi::OsString;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_recovery::RecoveryTable;
+use rustix::process::{Signal, pidfd_send_signal};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -28,9 +32,10 @@ use self::backoff::Backoff;
 use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
 use self::process::{Ending, Event, Process, Program};
-use self::protocol::{FIRST, MountOptions, Order, REPLACEMENT, RESTART, Report};
+use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
+use self::succession::Succession;
 use self::watchdog::Watchdog;
-use crate::fuse::{Device, MountPoint, Mounted, ReadAheadSetting, slots};
+use crate::fuse::{Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, slots};
 
 /// The signals that unmount.
 pub const STOP_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
@@ -45,15 +50,47 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 /// arrives.
 pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> Result<()> {
     let mount_point = MountPoint::prepare(path)?;
-    let mut supervisor = Supervisor::new(pid_file)?;
+    let mut supervisor = Supervisor::new(pid_file, RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
     supervisor.resume(&mut process)?;
-    let mut mount = Mount::new(mount_point, options)?;
+    let mount = Mount::new(mount_point, options)?;
     supervisor.serve(&mut process, &mount)?;
     tracing::info!("mounted on {}", path.display());
     on_ready();
+    run_until_unmounted(supervisor, process, mount)
+}
 
+/// As [`run`], in place of a supervisor that has been killed.
+pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
+    let Some((succession, descriptors, channel, pidfd)) = Succession::receive()? else { return Ok(()) };
+    let Succession { mount: state, options, negotiated, proc_id, settings } = succession;
+    let path_of = |bytes| PathBuf::from(OsString::from_vec(bytes));
+    // All that can fail comes before the process and the mount are owned, since dropping those would end them.
+    let mut supervisor = Supervisor::new(state.pid_file.map(path_of), descriptors.table, descriptors.slots)?;
+    let device = Arc::new(Device::inherit(descriptors.device, negotiated));
+    supervisor.oom_score_adjustment = state.oom_score_adjustment;
+    supervisor.watchdog = Some(Watchdog::new(descriptors.mapped_nodes, device.clone())?);
+    let (listener, mut program) = (Listener::bind(state.device_number)?, Program::current()?);
+    program.settings = settings;
+
+    let mut process = Process::adopt(program, pidfd, channel, descriptors.metrics_socket);
+    (process.proc_id, supervisor.serving) = (proc_id, process.pidfd.clone());
+    let mount = Mount {
+        mounted: Some(Mounted::inherit(path_of(state.path))),
+        device,
+        device_number: state.device_number,
+        read_ahead: descriptors.read_ahead.map(Into::into),
+        listener,
+        options,
+    };
+    on_ready();
+    tracing::info!("process {} is now the mount's supervisor", std::process::id());
+    run_until_unmounted(supervisor, process, mount)
+}
+
+fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mount: Mount) -> Result<()> {
+    let path = mount.path().to_owned();
     let supervised = supervisor.supervise(&mut process, &mut mount);
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
@@ -82,6 +119,7 @@ struct Mount {
     /// Dropping it unmounts.
     mounted: Option<Mounted>,
     device: Arc<Device>,
+    device_number: DeviceNumber,
     read_ahead: Option<ReadAheadSetting>,
     listener: Listener,
     options: MountOptions,
@@ -91,14 +129,20 @@ impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
         let (device, mounted) = mount_point.mount(options.read_only, options.syncfs, request_bytes)?;
-        let listener = Listener::bind(mounted.device_number()?).context("cannot open the control socket")?;
+        let device_number = mounted.device_number()?;
+        let listener = Listener::bind(device_number).context("cannot open the control socket")?;
         Ok(Self {
             read_ahead: mounted.read_ahead_setting(),
             mounted: Some(mounted),
             device: Arc::new(device),
+            device_number,
             listener,
             options,
         })
+    }
+
+    fn path(&self) -> &Path {
+        self.mounted.as_ref().expect("it is unmounted only at the end").path()
     }
 
     fn check_options(&self, new: &MountOptions) -> Result<()> {
@@ -134,16 +178,18 @@ struct Supervisor {
     pid_file: Option<PathBuf>,
     /// For the last process that served.
     watchdog: Option<Watchdog>,
+    /// That process's pidfd. It would outlive an exit that did not kill it.
+    serving: Option<Arc<OwnedFd>>,
 }
 
 impl Supervisor {
-    fn new(pid_file: Option<PathBuf>) -> Result<Self> {
+    fn new(pid_file: Option<PathBuf>, table: OwnedFd, slots: OwnedFd) -> Result<Self> {
         let oom_score = std::fs::read_to_string(OOM_SCORE_FILE).ok();
         // Without the privilege for this, the supervisor is still a late choice, because it is small.
         let _ = std::fs::write(OOM_SCORE_FILE, "-1000");
         Ok(Self {
-            table: RecoveryTable::create_file()?,
-            slots: slots::create_file()?,
+            table,
+            slots,
             signals: Signals::new(STOP_SIGNALS)?,
             has_been_signalled: false,
             is_stopping: false,
@@ -152,6 +198,7 @@ impl Supervisor {
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
             pid_file,
             watchdog: None,
+            serving: None,
         })
     }
 
@@ -193,6 +240,7 @@ impl Supervisor {
     fn check_signals(&mut self) {
         for signal in self.signals.pending() {
             if std::mem::replace(&mut self.has_been_signalled, true) {
+                self.serving.iter().for_each(|pidfd| _ = pidfd_send_signal(pidfd, Signal::KILL));
                 exit_at_once(signal);
             }
             self.is_stopping = true;
@@ -249,7 +297,15 @@ impl Supervisor {
     fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
         let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
-        process.order(Order::Serve { negotiated: mount.device.negotiated() }, &descriptors);
+        self.serving = process.pidfd.clone();
+        let state = self.serving.is_some().then(|| MountState {
+            path: mount.path().as_os_str().as_bytes().into(),
+            device_number: mount.device_number,
+            pid_file: self.pid_file.as_ref().map(|path| path.as_os_str().as_bytes().into()),
+            oom_score_adjustment: self.oom_score_adjustment,
+            notify_socket: std::env::var(NOTIFY_VARIABLE).ok(),
+        });
+        process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());

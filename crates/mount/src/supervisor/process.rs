@@ -17,8 +17,10 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Access, MemfdFlags};
 use rustix::net::Shutdown;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-use super::protocol::{Channel, Order, RESTART, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
+use super::protocol::{Channel, NOTIFY_VARIABLE, Order, RESTART, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
+use super::succession::STAGE_VARIABLE;
 
 /// How long a signal or a death without a closed channel may go unnoticed.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -82,7 +84,11 @@ pub struct Process {
     pub proc_id: Option<u32>,
     /// The file that came with [`Report::Serving`].
     pub mapped_nodes: Option<OwnedFd>,
+    /// `None` for a process that was adopted.
     child: Option<Child>,
+    /// `None` before Linux 5.3.
+    pub pidfd: Option<Arc<OwnedFd>>,
+    has_ended: bool,
     channel: Channel,
     /// The reason from [`Report::Failed`].
     failure: Option<String>,
@@ -98,23 +104,41 @@ pub struct Ending {
 }
 
 impl Process {
-    /// Must be called on the main thread, because the process is killed when the thread that started it ends.
+    /// Must be called on the main thread, because the process is killed if the thread that started it ends before it serves.
     pub fn start(program: Program, role: &str) -> Result<Self> {
         let (channel, theirs) = Channel::pair()?;
         let mut command = Command::new(path_of(&program.file));
         command.arg0(&program.path).args(&program.arguments).stdin(theirs);
-        command.env(ROLE_VARIABLE, role).env_remove("NOTIFY_SOCKET");
+        command.env(ROLE_VARIABLE, role).env_remove(NOTIFY_VARIABLE);
+        command.env_remove(STAGE_VARIABLE).env_remove(SETTINGS_VARIABLE);
         command.envs((role == RESTART).then_some((SETTINGS_VARIABLE, &program.settings)));
         let child = command.spawn().with_context(|| format!("cannot run {}", program.path.display()))?;
         Ok(Self {
             program,
             proc_id: None,
             mapped_nodes: None,
+            pidfd: pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Arc::new),
             child: Some(child),
+            has_ended: false,
             channel,
             failure: None,
             sockets: Vec::new(),
         })
+    }
+
+    /// A process that serves already, and whose supervisor has died.
+    pub fn adopt(program: Program, pidfd: OwnedFd, channel: Channel, socket: Option<OwnedFd>) -> Self {
+        Self {
+            program,
+            proc_id: None,
+            mapped_nodes: None,
+            child: None,
+            pidfd: Some(Arc::new(pidfd)),
+            has_ended: false,
+            channel,
+            failure: None,
+            sockets: Vec::from_iter(socket),
+        }
     }
 
     /// If the process has died, the order is lost, and [`Self::next_event`] tells of the death.
@@ -159,15 +183,24 @@ impl Process {
     }
 
     fn kill(&mut self) -> Option<ExitStatus> {
-        let mut child = self.child.take()?;
-        let _ = child.kill();
+        if std::mem::replace(&mut self.has_ended, true) {
+            return None;
+        }
+        let mut child = self.child.take();
+        child.iter_mut().for_each(|child| _ = child.kill());
+        self.pidfd.iter().for_each(|pidfd| _ = pidfd_send_signal(pidfd, Signal::KILL));
         self.sockets.drain(..).for_each(|socket| _ = rustix::net::shutdown(socket, Shutdown::Both));
         loop {
-            if let Some(outcome) = child.try_wait().transpose() {
+            if let Some(outcome) = child.as_mut().and_then(|child| child.try_wait().transpose()) {
                 return outcome.ok();
             }
+            if child.is_none() && self.pidfd.as_ref().is_none_or(|pidfd| is_readable(pidfd, Duration::ZERO)) {
+                return None;
+            }
             if let Some(leader) = self.leader().filter(|leader| leader.is_exiting && self.is_inert()) {
-                let _ = std::thread::Builder::new().name("reap".into()).spawn(move || child.wait());
+                let _ = std::thread::Builder::new()
+                    .name("reap".into())
+                    .spawn(move || child.map(|mut it| it.wait()));
                 return leader.status;
             }
             std::thread::sleep(EXIT_POLL_INTERVAL);
@@ -176,7 +209,7 @@ impl Process {
 
     /// Whether [`Self::end`] has been called.
     pub fn has_ended(&self) -> bool {
-        self.child.is_none()
+        self.has_ended
     }
 
     /// The main thread exits only with the whole process.

@@ -14,7 +14,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 
 use rustix::io::{Errno, retry_on_intr};
@@ -25,7 +25,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fuse::Negotiated;
+use crate::fuse::{DeviceNumber, Negotiated};
 
 /// Set in a serving process, whose standard input is its [`Channel`]. The value is [`FIRST`] or [`REPLACEMENT`] or
 /// [`RESTART`].
@@ -37,9 +37,11 @@ pub const REPLACEMENT: &str = "replacement";
 pub const RESTART: &str = "restart";
 /// Set for a restart: the text of the configuration file as the predecessor read it.
 pub const SETTINGS_VARIABLE: &str = "CATENA_SERVING_SETTINGS";
+/// Where systemd listens. Only a supervisor has it.
+pub const NOTIFY_VARIABLE: &str = "NOTIFY_SOCKET";
 
 const MAX_MESSAGE_BYTES: usize = 128 << 10;
-const MAX_DESCRIPTORS: usize = 4;
+const MAX_DESCRIPTORS: usize = 8;
 
 /// From the supervisor to a serving process.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +52,12 @@ pub enum Order {
         oom_score_adjustment: Option<i32>,
     },
     /// Carries `/dev/fuse`, the file of request slots, and `read_ahead_kb` if that can be written.
-    Serve { negotiated: Negotiated },
+    Serve {
+        negotiated: Negotiated,
+        /// If given, the process outlives this supervisor, and [starts another](super::succession).
+        #[serde(default)]
+        mount: Option<MountState>,
+    },
     /// Finish the calls in flight, report [`Report::HandedOver`] and exit, or else report [`Report::StillServing`].
     HandOver {},
     /// The file system has been unmounted: flush and exit.
@@ -96,6 +103,18 @@ pub struct MountOptions {
     pub syncfs: bool,
 }
 
+/// What a supervisor knows about its mount, and the one that replaces it needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MountState {
+    /// The mount point, which need not be UTF-8.
+    pub path: Vec<u8>,
+    pub device_number: DeviceNumber,
+    pub pid_file: Option<Vec<u8>>,
+    pub oom_score_adjustment: Option<i32>,
+    /// The value of [`NOTIFY_VARIABLE`].
+    pub notify_socket: Option<String>,
+}
+
 /// One end of a Unix socket that carries whole messages, with descriptors.
 pub struct Channel(pub(super) OwnedFd);
 
@@ -106,9 +125,20 @@ impl Channel {
         Ok((Self(ours), theirs))
     }
 
-    /// A serving process's channel.
-    pub fn to_supervisor() -> io::Result<Self> {
+    /// In a serving process, the channel to its present supervisor.
+    pub fn on_standard_input() -> io::Result<Self> {
         io::stdin().as_fd().try_clone_to_owned().map(Self)
+    }
+
+    /// Makes this channel and standard input copies of `other`, for all the threads that use them.
+    pub fn redirect(&self, other: &Self) -> io::Result<()> {
+        for (target, flags) in [(libc::STDIN_FILENO, 0), (self.0.as_raw_fd(), libc::O_CLOEXEC)] {
+            // SAFETY: both descriptors are open, and the target stays open and keeps its owner.
+            if unsafe { libc::dup3(other.0.as_raw_fd(), target, flags) } < 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+        Ok(())
     }
 
     pub fn send(&self, message: &impl Serialize, descriptors: &[BorrowedFd]) -> io::Result<()> {
