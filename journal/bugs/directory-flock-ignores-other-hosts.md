@@ -6,8 +6,20 @@
 
 **Cause.** The kernel grants locks on directories by itself, and sends FUSE no request.
 
-**Fix.** None is possible without a change to the kernel. `fuse_dir_operations` in `fs/fuse/dir.c` has neither `flock` nor `lock`, so the system call
-falls back on `locks_lock_file_wait`, which touches only the kernel's own list. No reply or mount option selects other operations for a directory, so the mount
-can neither grant nor refuse the lock. It sees only the `open`, and treating that as a lock would let just one host list a directory. Lock a regular file instead.
+**Fix.** None is possible through FUSE. Lock a regular file instead. The system call, in `fs/locks.c`, ends with
+
+```c
+if (f.file->f_op->flock)
+        error = f.file->f_op->flock(f.file, (can_sleep) ? F_SETLKW : F_SETLK, lock);
+else
+        error = locks_lock_file_wait(f.file, lock);
+```
+
+and the second branch touches only the kernel's own list. In `fs/fuse/dir.c`, `fuse_init_dir` sets `inode->i_fop = &fuse_dir_operations` for every directory, whatever
+the mount's options, and `fuse_dir_open` does not replace it. That table has `llseek`, `read`, `iterate_shared`, `open`, `release`, `fsync`, `unlocked_ioctl` and `compat_ioctl`, and no `flock`.
+
+So `open`, `flock`, `close` sends the same requests as `open`, `close`, and the mount must decide at the `open`. If two hosts have the directory open, it would have to block one, or take a local lock
+there on the other's behalf. A host that merely lists a directory would then make `flock` fail elsewhere. `/proc/locks` shows a lock only after it has been granted. The call's one other hook,
+`security_file_lock`, needs a security module.
 
 **Test.** `test_two_hosts_cannot_both_lock_a_directory` in `testing/regressions/test_stale_kernel_state.py`.
