@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
-| [`fallocate` reserves nothing, a killed supervisor fails its jobs, and deadlocks go undetected](gaps-beside-a-local-file-system.md) | broken promise |
 | [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
@@ -34,11 +33,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
+| [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [After 256 writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
+| [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
@@ -183,6 +184,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
+| [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |

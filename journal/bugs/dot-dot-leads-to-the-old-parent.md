@@ -5,18 +5,19 @@
 **How it showed.** A process worked in a directory that another host moved. `getcwd` gave the old path, and `unlink("../state")` removed a file in the
 old parent.
 
-**Cause.** A directory under a new parent always got a new FUSE node, so the kernel never moved its own record of it.
+**Cause.** The kernel resolves `..` by its own record, and moves that only if a lookup in the new parent returns the old FUSE node. A directory under a new
+parent always got a new node.
 
-**Fix.** A lookup of the new path now returns the old node, and the kernel moves its record. A new node is still used if the kernel could not do that:
-in a rename, after a failed attempt, or for a hidden caller. Until the record is right, a path through `..` fails with `ESTALE`. The mount recognises such
-a path by its two permission checks, of the directory and then of its old parent.
+**Fix.** A lookup of the new path returns the old node, except in a rename, after a failed attempt, or for a hidden caller. And every path that starts in the directory
+begins with a `GETATTR` for it. If the directory has moved, the mount looks up the new path itself before it replies (`mount/src/adapter/moves.rs`), so `..` is right for
+every caller. That fails if the mount point is covered or detached, or if a lock stays taken for a second. A path through `..` then gives `ESTALE`, but a hidden caller's leads to the old parent.
 
-Two things remain. `getcwd` sends no request, so it gives the old path until this host uses the old or the new name. And threads outside the mount's PID
-namespace all have the ID 0, so their requests cannot be paired, and **their `..` still leads to the old parent**.
+**`getcwd` gives the old path until this host uses the directory, or its old or new name.** The system call (`fs/d_path.c`) tests `d_unlinked(pwd.dentry)` and calls `prepend_path`,
+under `rcu_read_lock()`, so it sends no request. The other host's rename would have to wait until every host that knows the directory had dropped its name. `fuse_reverse_inval_entry`
+does that under `inode_lock_nested(parent, I_MUTEX_PARENT)`, which a call that waits for that rename can hold. It would also unmount whatever is mounted below the directory. This was not built.
 
-**Cost.** A path through `..` looks up the directory's name, which is usually cached. A rename from the moved directory to its old parent makes the same two
-checks, so the mount reads its paths. It fails with `ESTALE` only if one has a `..`, if it meets a symbolic link that has one, or if its caller cannot be inspected.
+**Cost.** One lookup, usually cached, each time a directory's `ctime` has changed. After a move, the new parent is listed to find the name. If a hidden caller has used the new path first,
+`getcwd` in the old node gives `ENOENT`.
 
-**Test.** `test_a_working_directory_follows_another_hosts_move`, `test_dot_dot_fails_until_a_moved_directorys_new_path_is_used` and
-`test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent` in `testing/regressions/test_stale_kernel_state.py`, and for what remains
-`test_a_moved_working_directory_never_shows_its_old_place`.
+**Test.** `test_a_moved_working_directory_never_shows_its_old_place` and its neighbours in `testing/regressions/test_stale_kernel_state.py`, and for what remains
+`test_getcwd_is_right_before_any_path_is_used`.

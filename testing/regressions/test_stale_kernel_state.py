@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import socket
+import threading
 import time
 
 import pytest
@@ -253,7 +254,7 @@ def test_a_working_directory_follows_another_hosts_move(lab):
     expect(attempt(os.getcwd) == str(lab.path(0, "finished/job")), "getcwd does not give the new path")
 
 
-def test_dot_dot_fails_until_a_moved_directorys_new_path_is_used(lab):
+def test_dot_dot_of_a_moved_directory_does_not_reach_its_old_parent(lab):
     lab.up()
     work_in_a_moved_directory(lab)
     attempt(os.unlink, "../state")
@@ -287,15 +288,19 @@ def test_a_file_can_be_renamed_from_a_moved_directory_to_its_old_parent(lab):
     expect(outcome is None, f"the rename gives {outcome}")
 
 
-def test_a_rename_from_a_moved_directory_reaches_its_old_parent_only_without_dot_dot(lab):
+@pytest.mark.parametrize("mount_point", ["reachable", "covered"])
+def test_a_rename_from_a_moved_directory_reaches_its_old_parent_only_without_dot_dot(lab, mount_point):
     lab.up()
     work_in_a_moved_directory(lab)
-    write_file("result", b"done")
+    old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
+    if mount_point == "covered":  # The mount then cannot correct the kernel's record.
+        lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
     os.symlink("..", "up")
     for path in ("../state", "up/state"):
+        write_file("result", b"done")
         attempt(os.rename, "result", path)
         expect(read_file(lab.path(1, "running/state")) == b"running", f"{path} is the old parent's file")
-    old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
+    write_file("result", b"done")
     os.readlink("up")
     os.rename("result", "result", dst_dir_fd=old_parent)
 
@@ -331,12 +336,63 @@ def test_lookups_of_moved_directories_work_beside_renames_and_when_nesting_is_re
     assert not renames.has_ended()
 
 
-@known_issue("dot-dot-leads-to-the-old-parent")
 @pytest.mark.parametrize("caller", ["visible", "hidden"])
 def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
     lab.up(hidden_callers=caller == "hidden")
     work_in_a_moved_directory(lab)
-    expect(attempt(read_file, "../state") != b"running", "../state is the old parent's file")
+    expect(attempt(read_file, "../state") == b"finished", "../state is not the new parent's file")
+    expect(attempt(os.getcwd) == str(lab.path(0, "finished/job")), "getcwd does not give the new path")
+    # Its old parent goes below it, and then it gets a new name in a place that this host has never seen.
+    lab.path(1, "a/b").mkdir(parents=True)
+    os.rename(lab.path(1, "finished/job"), lab.path(1, "a/b/renamed"))
+    os.rename(lab.path(1, "finished"), lab.path(1, "a/b/renamed/finished"))
+    expect(attempt(os.listdir, "../..") == ["b"], "../.. is not the new grandparent")
+    expect(os.listdir(lab.path(0, "a/b/renamed")) == ["finished"], "the new path is wrong")
+    expect(attempt(os.getcwd) == str(lab.path(0, "a/b/renamed")), "getcwd does not give the newest path")
+
+
+def test_a_hidden_callers_dot_dot_is_right_after_the_new_path_has_been_used(lab):
+    lab.up(hidden_callers=True)
+    work_in_a_moved_directory(lab)
+    inside = os.open(lab.path(0, "finished/job"), os.O_RDONLY)
+    expect(attempt(read_file, "../state") == b"finished", "../state is not the new parent's file")
+    found = attempt(os.getcwd)
+    expect(isinstance(found, OSError) or found == str(lab.path(0, "finished/job")), f"getcwd gives {found}")
+    os.fchdir(inside)
+    assert os.getcwd() == str(lab.path(0, "finished/job"))
+    assert sorted(os.listdir("..")) == ["job", "state"]
+
+
+def test_hidden_callers_move_directories_while_another_host_moves_them_too(lab):
+    lab.up(hidden_callers=True)
+    for name in ("x/job", "y"):
+        lab.path(1, name).mkdir(parents=True)
+    os.chdir(lab.path(0, "x/job"))
+
+    def move_back_and_forth(host):
+        moves = 0
+        for old, new in [("x", "y"), ("y", "x")] * 100:
+            try:
+                os.rename(lab.path(host, f"{old}/job"), lab.path(host, f"{new}/job"))
+                moves += 1 if new == "y" else -1
+            except FileNotFoundError:
+                pass
+        return moves
+
+    movers = [in_thread(move_back_and_forth, host) for host in (0, 1)]
+    while not all(mover.has_ended() for mover in movers):
+        os.stat(".")
+    outcomes = [mover.outcome(0) for mover in movers]
+    place = "y" if lab.path(1, "y/job").exists() else "x"
+    expect(all(isinstance(it, int) for it in outcomes), f"the renames give {outcomes}")
+    expect(sum(outcomes) == (place == "y"), f"the hosts count {outcomes} net moves, and it is in {place}")
+    expect(os.stat("..").st_ino == lab.path(1, place).stat().st_ino, ".. is not the present parent")
+
+
+@known_issue("dot-dot-leads-to-the-old-parent")
+def test_getcwd_is_right_before_any_path_is_used(lab):
+    lab.up()
+    work_in_a_moved_directory(lab)
     expect(attempt(os.getcwd) != str(lab.path(0, "running/job")), "getcwd gives the old path")
 
 
@@ -523,9 +579,7 @@ def test_a_file_can_be_shortened_after_a_write_was_refused(lab):
     expect(outcome is None, f"ftruncate gives {outcome!r}")
 
 
-@pytest.mark.parametrize(
-    "caller", ["visible", pytest.param("hidden", marks=known_issue("renamed-fifo-becomes-a-second-fifo"))]
-)
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
 def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
     lab.up(hidden_callers=caller == "hidden")
     os.mkfifo(lab.path(0, "fifo"))
@@ -535,6 +589,30 @@ def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
     expect(isinstance(writer, int), f"opening it for writing gives {writer!r}")
     os.write(writer, b"word")
     assert os.read(reader, 4) == b"word"
+    os.open(lab.path(0, "renamed"), os.O_PATH)  # A lookup that no GETATTR follows, as in a rename.
+    lab.path(1, "elsewhere").mkdir()
+    os.rename(lab.path(1, "renamed"), lab.path(1, "elsewhere/fifo"))
+    moved, flags = lab.path(0, "elsewhere/fifo"), os.O_WRONLY | os.O_CREAT | os.O_NONBLOCK
+    has_reader = eventually(lambda: isinstance(attempt(os.open, moved, flags), int))
+    expect(has_reader, "after a second rename, it has no reader")
+
+
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
+def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
+    lab.up(hidden_callers=caller == "hidden")
+    together = threading.Barrier(2)
+
+    def claim(host, name, delay):
+        together.wait()
+        time.sleep(delay)
+        return attempt(os.rename, lab.path(host, name), lab.path(host, f"{name}-taken")) is None
+
+    for number in range(200):
+        os.mkfifo(lab.path(0, name := f"fifo-{number}"))
+        lab.path(0, name).stat()
+        claims = [in_thread(claim, host, name, number % 20 / 1e4 if host == 0 else 0) for host in (0, 1)]
+        wins = [claim.result() for claim in claims]
+        expect(sum(wins) == 1, f"the hosts' renames of {name} succeed: {wins}")
 
 
 @pytest.mark.parametrize(

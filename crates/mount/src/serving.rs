@@ -138,7 +138,7 @@ impl Server {
         let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
-        adapter.set_root(root);
+        adapter.set_root(root, config.mount_point);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
         if let Some(mount) = mount {

@@ -9,6 +9,7 @@ mod data;
 mod growth;
 mod immutable;
 mod locks;
+mod moves;
 mod names;
 mod owners;
 mod parents;
@@ -19,6 +20,7 @@ mod snapshots;
 mod truncate;
 mod write_backs;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
@@ -30,6 +32,7 @@ use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
 use self::growth::Growth;
+use self::moves::Mover;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
@@ -65,6 +68,9 @@ pub struct Adapter {
     retries: Retries,
     permits: Permits,
     inspections: Inspections,
+    /// Bounds the threads that wait for the kernel's locks on directories.
+    directory_waits: Inspections,
+    mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
     pinned_pages: Arc<PinnedPages>,
@@ -111,6 +117,7 @@ impl Adapter {
         let adapter = Self {
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
             growth: Growth::start(client.clone(), files.clone())?,
+            mover: Arc::new(Mover::new(client.clone(), files.nodes())),
             device,
             mapped: Arc::new(MappedNodes::create()?),
             client,
@@ -122,6 +129,7 @@ impl Adapter {
             retries: Retries::restore(&records)?,
             permits: Permits::default(),
             inspections: Inspections::default(),
+            directory_waits: Inspections::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             pinned_pages: Arc::default(),
@@ -134,7 +142,8 @@ impl Adapter {
     }
 
     /// Makes `directory` the mount's root. Call it before the first request.
-    pub fn set_root(&self, directory: InodeId) {
+    pub fn set_root(&self, directory: InodeId, mount_point: PathBuf) {
+        self.mover.mount_point.get_or_init(|| mount_point);
         self.nodes.set_root(directory);
     }
 
@@ -242,11 +251,20 @@ impl Adapter {
             opcode::FSYNCDIR => Ok(Vec::new()),
 
             opcode::GETATTR => {
-                self.nodes.note_getattr(inode, node, header.pid);
+                let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
                 self.check_parent(node, header)?;
+                if let Some(work) = self.ruling_out_renames(node) {
+                    self.directory_waits.run_for(header.uid, || {
+                        work();
+                        Some(())
+                    });
+                }
                 let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
                 // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
                 client.await_current_pages(inode).errno()?;
+                if !was_just_found {
+                    self.correct_parent(node, header, &found)?;
+                }
                 self.nodes.note_owners(node, &found);
                 self.check_getattr(node, header, &found)?;
                 self.last_directories.note_getattr(header.pid, node, &found);

@@ -41,6 +41,9 @@ impl Adapter {
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
+        if let Some(reply) = self.lookup_for_move(header, parent, name)? {
+            return Ok(reply);
+        }
         let reply = self.entry(header, parent, name, |dentry| {
             let found = self.client.lookup(dentry.parent, name);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
@@ -54,6 +57,18 @@ impl Adapter {
             }
             reply => reply,
         }
+    }
+
+    /// If some lookups of a FIFO or a socket may be a rename's, returns work that waits until they cannot be. A rename
+    /// holds the directory's lock from before its first lookup, so none is left once that lock has been free.
+    pub(super) fn ruling_out_renames(&self, node: u64) -> Option<impl FnOnce() + use<>> {
+        let (lookups, nodes, device) =
+            (self.nodes.pipe_lookups(node)?, self.nodes.clone(), self.device.clone());
+        Some(move || {
+            if lookups.dentries.iter().all(|it| device.await_directory_lock(it.parent_node, &it.name)) {
+                nodes.rule_out_renames(node, &lookups);
+            }
+        })
     }
 
     pub(super) fn mkdir(
@@ -130,7 +145,14 @@ impl Adapter {
         let verified = self.nodes.verify(inode, dentry, are_links);
         let node = match kind {
             Kind::File => self.files.select_node(&attributes, fetched_after, header.uid, dentry, &verified),
-            Kind::Fifo | Kind::Socket => self.nodes.select_pipe_node(inode, dentry, &verified, thread),
+            Kind::Fifo | Kind::Socket => {
+                let node = self.nodes.select_pipe_node(inode, dentry, &verified, thread);
+                // The lookup may hold the lock itself, so only a later `GETATTR` can wait for it.
+                self.ruling_out_renames(node)
+                    .into_iter()
+                    .for_each(|work| self.directory_waits.start_for(header.uid, work));
+                node
+            }
             _ => self.nodes.select_node(inode, dentry, &verified, |_| true),
         };
         self.nodes.note_owners(node, &attributes);

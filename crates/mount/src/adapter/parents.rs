@@ -1,4 +1,5 @@
-//! Keeps `..` from leading to the old parent of a directory that another host has moved.
+//! Keeps `..` from leading to the old parent of a directory that another host has moved, if the kernel's record
+//! [could not be corrected](super::moves).
 //!
 //! The kernel resolves `..` by its own record, which is right again only after a lookup has
 //! [found the directory in its new place](crate::kernel::nodes::Nodes::follow_move). But it checks the permissions of
@@ -9,11 +10,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use catena_client::{Attributes, InodeId, Kind, VolumeId};
+use catena_client::{Attributes, InodeId, Kind};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
-use super::{Adapter, ToErrno};
+use super::Adapter;
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::CallerMemory;
@@ -68,11 +69,12 @@ impl Adapter {
 
     /// Call before `GETATTR` is served. Fails if the caller may have reached `node` through an outdated `..`.
     pub(super) fn check_parent(&self, node: u64, header: InHeader) -> Result<()> {
-        let Some(child) = self.last_directories.take(header.pid).filter(|&it| self.nodes.is_child(it, node))
+        let Some(child) =
+            self.last_directories.take(header.pid).filter(|&it| self.nodes.parent_node(it) == Some(node))
         else {
             return Ok(());
         };
-        let is_stale = self.has_left(child, InodeId(header.node))? && self.may_go_upwards(header);
+        let is_stale = self.has_left(child)? && self.may_go_upwards(header);
         if is_stale { Err(Errno::STALE) } else { Ok(()) }
     }
 
@@ -90,23 +92,6 @@ impl Adapter {
             })
         };
         self.inspections.run(header, inspect) != Some(false)
-    }
-
-    /// Whether the directory `node` is now in another directory than `parent`. A removed directory is in none.
-    fn has_left(&self, node: u64, parent: InodeId) -> Result<bool> {
-        let inode = self.nodes.inode(node);
-        let find = |directory, name: &[u8]| match self.client.lookup(directory, name).errno() {
-            Err(Errno::NOENT | Errno::STALE) => Ok(None),
-            found => found.map(|found| Some(found.inode)),
-        };
-        // The name is usually cached, which `..` never is.
-        let dentry = self.nodes.first_dentry(node).filter(|dentry| dentry.parent == parent);
-        if VolumeId::of(inode) != VolumeId::of(parent)
-            || dentry.map_or(Ok(None), |dentry| find(parent, &dentry.name))? == Some(inode)
-        {
-            return Ok(false);
-        }
-        Ok(find(inode, b"..")?.is_some_and(|found| found != parent && found != inode))
     }
 
     /// For a lookup that has found the directory `inode`.

@@ -25,7 +25,7 @@
 //! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
@@ -38,14 +38,14 @@ use super::records::{NODE, Records, Saved};
 use super::renamers::Renamers;
 
 /// The kernel's ID for the mount's root, whichever directory that is. No lookup returns it.
-const ROOT_NODE: u64 = 1;
+pub const ROOT_NODE: u64 = 1;
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 /// Each lookup checks all of a node's dentries. Further hard links get another node.
 const MAX_DENTRIES: usize = 16;
 /// A directory that is moved to a deeper place gets a new node.
-const MAX_MOVE_DEPTH: usize = 2048;
+pub const MAX_MOVE_DEPTH: usize = 2048;
 /// How long a thread that may have failed to move a directory is expected to repeat its call.
 const MOVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -53,9 +53,17 @@ const MOVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dentry {
     /// The kernel locks a directory by its node, and a directory can have several.
-    parent_node: u64,
+    pub parent_node: u64,
     pub parent: InodeId,
     pub name: Box<[u8]>,
+}
+
+/// The lookups that have returned a FIFO or a socket, since no rename of it was last known to be running.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct PipeLookups {
+    pub dentries: Vec<Dentry>,
+    /// The table's clock at the last of them.
+    latest: u64,
 }
 
 /// Every node that the kernel has not forgotten, but for the root and the views in snapshots.
@@ -71,7 +79,7 @@ struct Table {
     known: HashMap<InodeId, Vec<Node>>,
     /// The nodes whose ID is not their inode's number.
     aliases: HashMap<u64, InodeId>,
-    /// Advances whenever a node is made or detached.
+    /// Advances whenever a node is made or detached, and at each lookup of a FIFO or a socket.
     clock: u64,
     sent_for_root: SentAccess,
     /// The threads whose lookup should have made the kernel move a directory, each with that node and the time.
@@ -96,6 +104,12 @@ struct Node {
     /// For a directory: its dentry is in a new parent, to which the kernel may have failed to move it.
     #[serde(skip)]
     is_moving: bool,
+    /// For a directory: its `ctime` when it was last found to be under `parent_node`.
+    #[serde(skip)]
+    place_checked_at: Option<SystemTime>,
+    /// For a FIFO or a socket: the lookups behind `renamers`, if they are all known.
+    #[serde(skip)]
+    pipe_lookups: Option<Box<PipeLookups>>,
     /// This process has returned the node in a reply. Otherwise the node is *inherited*.
     #[serde(skip)]
     was_returned: bool,
@@ -129,6 +143,18 @@ impl Node {
         (self.lookups, self.was_returned) = (self.lookups + 1, true);
         self.save(records);
         self.node
+    }
+
+    /// Call before the lookup is added to `renamers`.
+    fn note_pipe_lookup(&mut self, dentry: &Dentry, clock: u64) {
+        if self.renamers.is_empty() {
+            self.pipe_lookups = Some(Box::default());
+        }
+        self.pipe_lookups.take_if(|lookups| lookups.dentries.len() > MAX_DENTRIES);
+        if let Some(lookups) = &mut self.pipe_lookups {
+            lookups.dentries.extend((!lookups.dentries.contains(dentry)).then(|| dentry.clone()));
+            lookups.latest = clock;
+        }
     }
 
     fn is_only_at(&self, dentry: &Dentry) -> bool {
@@ -177,6 +203,8 @@ impl Table {
             renamers: Renamers::default(),
             parent_node: Some(dentry.parent_node),
             is_moving: false,
+            place_checked_at: None,
+            pipe_lookups: None,
             was_returned: false,
             owners: CachedOwners::NoneYet,
             sent_access: SentAccess::default(),
@@ -358,6 +386,8 @@ impl Nodes {
         let may_be_moving =
             |known: &Node| thread.is_some_and(|it| known.renamers.may_be_moving_to(it, &place));
         let table = &mut *self.table.lock();
+        table.clock += 1;
+        let now = table.clock;
         let fit = table.nodes(inode).enumerate().position(|(age, known)| {
             known.may_be_returned_for(dentry, verified)
                 || (age == 0 && known.detached_at.is_some() && !may_be_moving(known))
@@ -369,6 +399,9 @@ impl Nodes {
         if known.detached_at.is_none() && !known.dentries.contains(dentry) {
             known.dentries.push(dentry.clone());
         }
+        if thread.is_some() {
+            known.note_pipe_lookup(dentry, now);
+        }
         match thread {
             // A hard link. The thread cannot be listed under two names.
             Some(_) if may_be_moving(known) => known.renamers = Renamers::any(),
@@ -376,6 +409,23 @@ impl Nodes {
             None => {}
         }
         known.count_lookup(&self.records)
+    }
+
+    /// The lookups of a FIFO or a socket, if any of them may be a rename's.
+    pub fn pipe_lookups(&self, node: u64) -> Option<PipeLookups> {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        let known = table.node(inode, node)?;
+        known.pipe_lookups.as_deref().filter(|_| !known.renamers.is_empty()).cloned()
+    }
+
+    /// No rename that made one of `lookups` is still running.
+    pub fn rule_out_renames(&self, node: u64, lookups: &PipeLookups) {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        if let Some(known) = table.node(inode, node).filter(|it| it.pipe_lookups.as_deref() == Some(lookups))
+        {
+            known.renamers = Renamers::default();
+            known.save(&self.records);
+        }
     }
 
     /// Call before [`Self::select_directory_node`] for a lookup. If another host has moved the directory here from another
@@ -408,10 +458,49 @@ impl Nodes {
         }
     }
 
-    /// Whether the kernel has the directory `node` under `parent_node`.
-    pub fn is_child(&self, node: u64, parent_node: u64) -> bool {
+    /// The node under which the kernel has the directory `node`.
+    pub fn parent_node(&self, node: u64) -> Option<u64> {
         let inode = self.inode(node);
-        self.table.lock().node(inode, node).is_some_and(|known| known.parent_node == Some(parent_node))
+        self.table.lock().node(inode, node)?.parent_node
+    }
+
+    /// Whether the directory's place has yet to be checked, now that its `ctime` is `changed`.
+    pub fn may_have_moved(&self, node: u64, changed: SystemTime) -> bool {
+        let inode = self.inode(node);
+        self.table.lock().node(inode, node).is_some_and(|known| known.place_checked_at != Some(changed))
+    }
+
+    pub fn note_place_checked(&self, node: u64, changed: SystemTime) {
+        let inode = self.inode(node);
+        self.table.lock().node(inode, node).into_iter().for_each(|it| it.place_checked_at = Some(changed));
+    }
+
+    /// Whether the directory has a name in `parent` for another node than `node`.
+    pub fn has_other_node_in(&self, node: u64, parent: InodeId) -> bool {
+        let inode = self.inode(node);
+        let is_there =
+            |known: &mut Node| known.node != node && known.dentries.iter().any(|it| it.parent == parent);
+        self.table.lock().nodes(inode).any(is_there)
+    }
+
+    /// Counts the lookup with which the mount itself moves a directory. No other lookup returns the node until
+    /// [`Self::end_move`].
+    pub fn begin_move(&self, node: u64) -> Option<u64> {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        table.detach_dentries(inode, node, &self.records);
+        Some(table.node(inode, node)?.count_lookup(&self.records))
+    }
+
+    /// The kernel has moved the directory to `dentry`. It took the lock of renames for that, so none has the old name.
+    pub fn end_move(&self, node: u64, dentry: Dentry, is_real_name: bool) {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        let is_free = table.directory_for(inode, &dentry).is_none();
+        let Some(known) = table.node(inode, node) else { return };
+        (known.parent_node, known.is_moving) = (Some(dentry.parent_node), false);
+        if is_real_name && is_free {
+            (known.dentries, known.renamers) = (vec![dentry], Renamers::default());
+            known.save(&self.records);
+        }
     }
 
     /// The first name for which `node` was returned, unless it is detached.
@@ -476,18 +565,21 @@ impl Nodes {
         self.table.lock().node(inode, node).is_some_and(|known| known.owners == CachedOwners::Certain(owners))
     }
 
-    /// `thread` has asked for the attributes of `node`.
-    pub fn note_getattr(&self, inode: InodeId, node: u64, thread: u32) {
+    /// `thread` has asked for the attributes of `node`. Returns whether it is known to have looked the node up since it
+    /// last did so.
+    pub fn note_getattr(&self, inode: InodeId, node: u64, thread: u32) -> bool {
         let table = &mut *self.table.lock();
         let has_moved = table.movers.get(&thread).is_some_and(|&(moved, _)| moved == node)
             && table.movers.remove(&thread).is_some();
-        let Some(known) = table.node(inode, node) else { return };
+        let Some(known) = table.node(inode, node) else { return false };
         if has_moved && let [dentry] = &known.dentries[..] {
             (known.parent_node, known.is_moving) = (Some(dentry.parent_node), false);
         }
-        if known.renamers.rule_out(thread) {
+        let was_listed = known.renamers.rule_out(thread);
+        if was_listed {
             known.save(&self.records);
         }
+        was_listed
     }
 
     /// Gives the dentry of `opened`, a node that the kernel is opening, to an older node for which `is_successor`

@@ -57,6 +57,10 @@ impl Renamers {
         self.names_found_by(thread).any(|found| found != name)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn names_found_by(&self, thread: u32) -> impl Iterator<Item = &[u8]> {
         let has_thread =
             move |found: &&Found| found.threads.iter().any(|listed| listed.is_none_or(|it| it == thread));

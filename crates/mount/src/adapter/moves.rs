@@ -1,0 +1,234 @@
+//! Makes the kernel move its record of a directory that another host has moved, so that `..` leads to the new parent.
+//!
+//! Only a lookup in the new parent can do that. But each path that starts in the directory begins with a `GETATTR` for
+//! it, and the kernel reads `..` after the reply. So before replying, a thread of the mount makes that lookup itself,
+//! through the mount point. This needs no knowledge of the caller. If it fails, [`super::parents`] refuses the path.
+
+use std::ffi::OsStr;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use catena_client::{Attributes, Client, InodeId, Kind, VolumeId};
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::{Errno, Result};
+
+use super::attributes::entry_reply;
+use super::{Adapter, ToErrno};
+use crate::fuse::abi::InHeader;
+use crate::kernel::nodes::{Dentry, MAX_MOVE_DEPTH, Nodes, ROOT_NODE};
+
+/// The kernel gives `ESTALE` if a rename on this host holds a lock that the move needs.
+const MAX_ATTEMPTS: usize = 50;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Makes one move at a time.
+pub struct Mover {
+    client: Client,
+    nodes: Arc<Nodes>,
+    pub mount_point: OnceLock<PathBuf>,
+    turn: Mutex<()>,
+    current: Mutex<Option<Move>>,
+}
+
+/// What the mover's thread is doing.
+struct Move {
+    thread: u32,
+    node: u64,
+    parent: InodeId,
+    name: Vec<u8>,
+    /// A request has come from the thread, so the mount point still leads here.
+    has_arrived: bool,
+    /// The dentry for which the node has been returned.
+    returned_for: Option<Dentry>,
+}
+
+impl Mover {
+    pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
+        Self {
+            client,
+            nodes,
+            mount_point: OnceLock::new(),
+            turn: Mutex::default(),
+            current: Mutex::default(),
+        }
+    }
+
+    /// The directory's node, if this lookup is the one that moves it.
+    fn take_lookup(&self, header: InHeader, parent_node: u64, name: &[u8]) -> Option<u64> {
+        let mut current = self.current.lock();
+        let is_meant =
+            |it: &&mut Move| (it.thread, it.parent.0, &*it.name) == (header.pid, header.node, name);
+        let current = current.as_mut().filter(is_meant)?;
+        current.returned_for = Some(self.nodes.dentry(parent_node, name));
+        Some(current.node)
+    }
+
+    fn is_own(&self, thread: u32) -> bool {
+        let mut current = self.current.lock();
+        current.as_mut().filter(|current| current.thread == thread).map(|it| it.has_arrived = true).is_some()
+    }
+
+    /// The parent of the directory `node`, if the kernel has another. A removed directory has none.
+    fn new_parent(&self, node: u64) -> Result<Option<InodeId>> {
+        let Some(known) = self.nodes.parent_node(node).map(|it| self.nodes.inode(it)) else {
+            return Ok(None);
+        };
+        let inode = self.nodes.inode(node);
+        // The name is usually cached, which `..` never is.
+        if VolumeId::of(inode) != VolumeId::of(known) || self.known_name(node, known)?.is_some() {
+            return Ok(None);
+        }
+        Ok(self.find(inode, b"..")?.filter(|&found| found != known && found != inode))
+    }
+
+    /// The name of `node`, if that is still its name in `parent`.
+    fn known_name(&self, node: u64, parent: InodeId) -> Result<Option<Vec<u8>>> {
+        let Some(dentry) = self.nodes.first_dentry(node).filter(|it| it.parent == parent) else {
+            return Ok(None);
+        };
+        Ok((self.find(parent, &dentry.name)? == Some(self.nodes.inode(node))).then(|| dentry.name.into()))
+    }
+
+    fn find(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>> {
+        match self.client.lookup(directory, name).errno() {
+            Err(Errno::NOENT | Errno::STALE) => Ok(None),
+            found => found.map(|found| Some(found.inode)),
+        }
+    }
+
+    fn listed_name(&self, inode: InodeId, parent: InodeId) -> Result<Vec<u8>> {
+        let (handle, mut name) = (self.client.opendir(parent).errno()?, None);
+        let listed = self.client.readdir(handle, 0, |entry| {
+            if entry.inode == inode {
+                name = Some(entry.name.to_vec());
+            }
+            name.is_none()
+        });
+        listed.and(self.client.release(handle)).errno()?;
+        name.ok_or(Errno::STALE)
+    }
+
+    /// The directory's parent, and its name there.
+    fn place_of(&self, inode: InodeId) -> Result<(InodeId, Vec<u8>)> {
+        for node in self.nodes.all(inode) {
+            if let Some(parent) = self.nodes.first_dentry(node).map(|dentry| dentry.parent)
+                && let Some(name) = self.known_name(node, parent)?
+            {
+                return Ok((parent, name));
+            }
+        }
+        // A directory may have been moved out of the mount's reach.
+        let parent = self.find(inode, b"..")?.filter(|&it| it != inode).ok_or(Errno::XDEV)?;
+        Ok((parent, self.listed_name(inode, parent)?))
+    }
+
+    /// Opens a directory through the mount point.
+    fn open(&self, mut inode: InodeId) -> Result<OwnedFd> {
+        let mut names = Vec::new();
+        while inode != self.nodes.inode(ROOT_NODE) {
+            if names.len() == MAX_MOVE_DEPTH {
+                return Err(Errno::LOOP);
+            }
+            let (parent, name) = self.place_of(inode)?;
+            names.push(name);
+            inode = parent;
+        }
+        let mount_point = self.mount_point.get().ok_or(Errno::XDEV)?;
+        let root = rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        names.iter().rev().try_fold(root, |directory, name| open_child(&directory, name))
+    }
+
+    /// Fails with `ESTALE` if another attempt may work.
+    fn attempt(&self, node: u64) -> Result<()> {
+        let Some(parent) = self.new_parent(node)? else { return Ok(()) };
+        let (inode, thread) = (self.nodes.inode(node), rustix::thread::gettid().as_raw_pid() as u32);
+        // If the new name has a node of its own by now, processes may be using that. The old node then gets a name that
+        // does not exist, which is enough for `..`.
+        let is_name_taken = self.nodes.has_other_node_in(node, parent);
+        let name = if is_name_taken {
+            format!(".catena-moved-{node:x}").into()
+        } else {
+            self.listed_name(inode, parent)?
+        };
+        *self.current.lock() =
+            Some(Move { thread, node, parent, name: name.clone(), has_arrived: false, returned_for: None });
+        let moved = self.open(parent).and_then(|directory| open_child(&directory, &name).map(|_| directory));
+        let Move { has_arrived, returned_for, .. } = self.current.lock().take().expect("it was just set");
+        let directory =
+            moved.map_err(|errno| if errno == Errno::NOENT && has_arrived { Errno::STALE } else { errno })?;
+        self.nodes.end_move(node, returned_for.ok_or(Errno::XDEV)?, !is_name_taken);
+        if is_name_taken {
+            // The kernel drops the name, so that `getcwd` fails instead of showing it.
+            let _ = open_child(&directory, &name);
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if it is worth trying again later.
+    fn run(&self, node: u64) -> bool {
+        let _turn = self.turn.lock();
+        for _ in 0..MAX_ATTEMPTS {
+            match self.attempt(node) {
+                Err(Errno::STALE) => std::thread::sleep(ATTEMPT_INTERVAL),
+                Err(errno) => {
+                    tracing::info!(
+                        "the kernel keeps the old parent of a directory that another host moved: {errno}"
+                    );
+                    return true;
+                }
+                Ok(()) => return true,
+            }
+        }
+        false
+    }
+}
+
+fn open_child(directory: &OwnedFd, name: &[u8]) -> Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    rustix::fs::openat(directory, OsStr::from_bytes(name), flags, Mode::empty())
+}
+
+impl Adapter {
+    /// Call before `GETATTR` is answered with `found`, unless its thread has just looked the node up.
+    pub(super) fn correct_parent(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
+        let is_linked_directory = found.kind == Kind::Directory && found.links > 0;
+        // A move changes the directory's `ctime`.
+        if !is_linked_directory
+            || self.mover.is_own(header.pid)
+            || !self.nodes.may_have_moved(node, found.changed)
+        {
+            return Ok(());
+        }
+        let mover = self.mover.clone();
+        // The caller may hold a lock that the move needs.
+        if !self.has_left(node)?
+            || self.directory_waits.run_for(header.uid, move || Some(mover.run(node))) == Some(true)
+        {
+            self.nodes.note_place_checked(node, found.changed);
+        }
+        Ok(())
+    }
+
+    /// The reply to a lookup, if it is the one that moves a directory.
+    pub(super) fn lookup_for_move(
+        &self,
+        header: InHeader,
+        parent: u64,
+        name: &[u8],
+    ) -> Result<Option<Vec<u8>>> {
+        let Some(node) = self.mover.take_lookup(header, parent, name) else { return Ok(None) };
+        let attributes = self.client.getattr(self.nodes.inode(node)).errno()?;
+        self.nodes.begin_move(node).ok_or(Errno::NOENT)?;
+        self.nodes.note_owners(node, &attributes);
+        Ok(Some(entry_reply(node, attributes)))
+    }
+
+    /// Whether the directory `node` is now in another directory than the kernel believes.
+    pub(super) fn has_left(&self, node: u64) -> Result<bool> {
+        Ok(self.mover.new_parent(node)?.is_some())
+    }
+}
