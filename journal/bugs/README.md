@@ -18,7 +18,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
-| [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, unless the mount has `--syncfs`](syncfs-saves-nothing.md) | lost data |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
@@ -66,6 +65,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
+| [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |

@@ -13,7 +13,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -58,7 +57,7 @@ def save_for_the_drives(lab, name, data):
 
 
 def stop_the_drives_learning(lab):
-    """From now on only etcd, meta and the hosts know of new changes."""
+    """From now on only etcd, meta and its witnesses know of new changes."""
     lab.kill(*MANAGERS)
 
 
@@ -102,11 +101,13 @@ def test_an_old_copy_of_etcd_is_refused_when_every_host_has_died_and_can_be_rest
     assert attempt(read_file, lab.path(0, "old")) == b"old"
 
 
-def lose_the_last_write(lab, members, mounts):
+def lose_the_last_write(lab, members, mounts, drives_know=False):
     """A file is synced just before a power cut, in which these members lose it and these mounts die."""
     lab.up("--etcd")
     write_file(lab.path(0, "old"), b"old")
     stop_the_drives_learning(lab)
+    if not drives_know:
+        lab.kill(*lab.servers())
     lab.copy_disks(*members)
     os.mkdir(lab.path(0, "new"))
     # Gives the member that keeps its disk time to apply the write, which it has logged already.
@@ -114,6 +115,8 @@ def lose_the_last_write(lab, members, mounts):
     command = lab.command_line("etcd-2")
     lab.kill(*ETCD, *METAS, *mounts)
     lab.roll_back(*members)
+    if not drives_know:
+        start(lab, *lab.servers())
     return command
 
 
@@ -137,13 +140,54 @@ def test_a_host_that_returns_late_shows_the_loss_however_far_the_old_copy_has_co
     expect(is_refused(lab), "the old copy is served")
 
 
-@known_issue("old-copy-of-etcd-was-served")
-def test_the_last_writes_of_etcd_are_missed_when_no_witness_is_left(lab):
-    lose_the_last_write(lab, ETCD, mounts=MOUNTS)
+def expect_refusal_before_serving(lab):
+    expect(is_refused(lab), "the old copy is served")
+    expect(sum(lab.log(meta).count("leading") for meta in METAS) == 1, "it was served for a moment")
+
+
+def test_the_drives_show_that_etcd_has_lost_its_last_write_when_every_host_has_died(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
     start(lab, *ETCD, *LEADERS)
+    expect_refusal_before_serving(lab)
+
+
+def make_one_server_no_witness(lab):
+    """Returns that server, and then the others. All are stopped."""
+    lab.power_cut(*lab.servers())
+    first, *others = lab.servers()
+    (lab.drive(first) / "positions").unlink(missing_ok=True)
+    return first, others
+
+
+def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_write(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
+    first, others = make_one_server_no_witness(lab)
+    start(lab, *ETCD, *LEADERS, first)
+    expect(eventually(lambda: "waiting for storage servers" in lab.log("meta-0")), "meta does not wait")
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    start(lab, *others)
+    expect_refusal_before_serving(lab)
+
+
+def test_a_drive_that_returns_late_shows_the_loss_however_far_the_old_copy_has_come(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
+    first, others = make_one_server_no_witness(lab)
+    start(lab, *ETCD, *LEADERS, first)
+    wait_until(lambda: (lab.status() or {}).get("unproven"), "the chains are unproven")
+    lab.admin("trust", "--drives-are-current")
     start(lab, "mount-1")
-    names = attempt(os.listdir, lab.path(1))
-    expect(not isinstance(names, list) or "old" not in names or "new" in names, "a new directory is gone")
+    for number in range(20):
+        os.mkdir(lab.path(1, f"later-{number}"))
+    start(lab, *others)
+    expect(is_refused(lab), "the old copy is served")
+
+
+def test_changes_to_names_do_not_wait_for_drives_that_hang(lab):
+    lab.up(mounts=1)
+    for count, server in enumerate(lab.servers(), 1):
+        lab.signal(signal.SIGSTOP, server)
+        made = attempt(lambda count=count: [os.mkdir(lab.path(0, f"{count}-{it}")) for it in range(100)])
+        expect(isinstance(made, list), f"with {count} servers stopped, 100 directories give {made!r}")
 
 
 def test_the_member_that_returns_last_is_awaited_and_brings_back_what_the_others_lost(lab):

@@ -17,6 +17,7 @@ mod read;
 mod relay;
 mod slow_links;
 mod table;
+mod witnesses;
 mod write;
 
 use std::net::SocketAddr;
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 pub use read::coalesce::coalescer;
 pub use read::{Outcome, Piece};
 pub use relay::Relay;
+pub use witnesses::{PositionRecorder, WITNESSES};
 
 use crate::backlog::Backlog;
 use crate::liveness::Liveness;

@@ -5,7 +5,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catena_types::heartbeat::{ChainInventory, Lineage, VolumeLineages};
+use catena_types::heartbeat::{ChainInventory, Lineage, TermPosition, VolumeLineages};
 use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload, RangeDigest,
     TargetId, Version,
@@ -88,6 +88,9 @@ pub struct PartialCopy {
 }
 
 impl Drive {
+    /// So many positions fit in one sector.
+    pub const MAX_POSITIONS: usize = 16;
+
     /// Recovers the drive in `directory`, or formats the directory if it is empty.
     pub fn open(directory: impl AsRef<Path>, cluster: ClusterId, options: Options) -> Result<Self> {
         Self::open_on(options.disk(directory.as_ref()), directory.as_ref(), cluster, &options, SIZES)
@@ -187,6 +190,16 @@ impl Drive {
     /// Durable on return. An error leaves the drive in use.
     pub fn record_volumes(&self, volumes: &VolumeLineages) -> std::io::Result<()> {
         self.engine.directory.write_sidecar(VOLUMES_FILE, volumes)
+    }
+
+    /// What was last given to [`Self::record_positions`] for each volume, unless it has been damaged since.
+    pub fn positions(&self) -> std::collections::BTreeMap<u16, Vec<TermPosition>> {
+        self.engine.directory.positions()
+    }
+
+    /// Takes at most [`Self::MAX_POSITIONS`]. Durable on return. An error leaves the drive in use.
+    pub fn record_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
+        self.engine.directory.record_positions(volume, positions)
     }
 
     /// What was last given to [`Self::record_format_level`]. The drive may hold the formats of this level.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::drive_witnesses::DriveWitnesses;
 use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
@@ -42,9 +43,9 @@ pub struct Leadership {
     chunks: ChunkClient,
     settings: Settings,
     term: watch::Sender<Option<Arc<Term>>>,
-    /// Where this server's last term ended. It is a witness too.
-    last_position: Mutex<Option<LogPosition>>,
     signer: PositionSigner,
+    /// Where this server's last term ended, as it is a witness too. Before its first term, what the drives had.
+    seen: Mutex<Option<Vec<LogPosition>>>,
     was_answered: AtomicBool,
     relay: Relay,
     metrics: Metrics,
@@ -65,8 +66,8 @@ impl Leadership {
             chunks,
             settings,
             term,
-            last_position: Mutex::default(),
             signer: PositionSigner::new(credentials),
+            seen: Mutex::default(),
             was_answered: AtomicBool::new(false),
             relay,
             metrics: Metrics::default(),
@@ -104,7 +105,7 @@ impl Leadership {
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let witnesses =
             lineage_guard.history().await?.begin_term(Lineage { lineage_id, revision: reader.revision() });
-        if self.last_position.lock().is_some_and(|seen| witnesses.is_lacking(seen)) {
+        if self.seen.lock().iter().flatten().any(|&seen| witnesses.is_lacking(seen)) {
             return self.refuse_store(&leader, &witnesses).await;
         }
         let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
@@ -116,7 +117,7 @@ impl Leadership {
         let _end = OnDrop(|| {
             self.term.send_replace(None);
             term.end();
-            *self.last_position.lock() = Some(term.position());
+            *self.seen.lock() = Some(vec![term.position()]);
         });
         term.start_committing(self.metrics.commits.clone())?;
         let collect_and_follow = async {
@@ -124,10 +125,12 @@ impl Leadership {
             collector::start(&term, self.settings.volume)?;
             lineage_guard.follow(lineage_id, || term.durable_revision()).await
         };
+        let drives = DriveWitnesses::new(&lineage_guard, &self.chunks);
         let is_contradicted = tokio::select! {
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             () = term.until_contradicted() => true,
+            outcome = drives.until_contradicted(|seen| term.witnesses.is_lacking(seen)) => outcome.map(|()| true)?,
             outcome = collect_and_follow => outcome.map(|()| true)?,
         };
         if is_contradicted {
@@ -157,6 +160,10 @@ impl Leadership {
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
         let lineage_id = lineage_guard.check(&mut reader).await?;
+        if lineage_id.is_some() && self.seen.lock().is_none() {
+            let seen = DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign().await?;
+            *self.seen.lock() = Some(seen);
+        }
         self.report_release(false).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been

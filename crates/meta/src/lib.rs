@@ -14,6 +14,7 @@
 
 pub mod check;
 mod collector;
+mod drive_witnesses;
 mod leadership;
 mod lineage;
 mod log;

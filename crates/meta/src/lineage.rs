@@ -3,7 +3,7 @@
 //!
 //! A leader on an empty, wrong or old store would hand out inode numbers that are in use, and its sweep would
 //! delete every chunk that its store does not name. So the manager and the drives keep each volume's
-//! [`Lineage`]. Running clients [know of later changes](crate::witnesses).
+//! [`Lineage`]. Running clients and a few drives [know of later changes](crate::witnesses).
 //!
 //! Invariants:
 //! - The lineage ID is in the store before the manager records it, and the manager records it before the log
@@ -29,7 +29,7 @@ pub const UNKNOWN_ANSWER: &str =
     "the manager gave an answer that this server does not know; run the same version on both";
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// The drives take up to a second more. Only a running client can show that a store has lost later changes.
+/// The drives take up to a second more. Later changes are shown by [witnesses](crate::witnesses).
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Compares a volume's store with the lineage that the manager has recorded for it.

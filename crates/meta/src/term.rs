@@ -15,7 +15,8 @@ use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
-use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp};
+use catena_types::heartbeat::TermPosition;
+use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp, VolumeId};
 use catena_wire::{CredentialsId, Peer, Scope, runtime};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, oneshot};
@@ -35,6 +36,7 @@ const REQUESTS_PER_BATCH: usize = 32;
 pub struct Term {
     pub leader: Leader,
     pub chunks: ChunkClient,
+    volume: VolumeId,
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
     /// There is something to commit, or the term has ended.
@@ -96,6 +98,7 @@ impl Term {
         Arc::new(Self {
             leader,
             chunks,
+            volume: settings.volume,
             state,
             inbox: Mutex::default(),
             changed: Condvar::new(),
@@ -270,17 +273,19 @@ impl Term {
     }
 
     /// Saves the volume's changes in the store, a group at a time. A reply is held until the changes that it depends on
-    /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it.
+    /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it. Before that, drives record the
+    /// log's position, so that they can show if the store loses the changes.
     fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<(), Deposed> {
+        let mut drives = self.chunks.position_recorder(self.volume.0);
         while let Some(batches) = self.next_group() {
             let _timer = commits.time();
             batches
                 .into_iter()
                 .try_for_each(|batch| self.leader.commit_blocking(batch, runtime().handle()))?;
-            self.with_volume(|volume| {
-                self.durable_revision.store(volume.revision(), Ordering::Relaxed);
-                volume.committed();
-            });
+            self.durable_revision.store(self.state.lock().volume.revision(), Ordering::Relaxed);
+            let LogPosition { lineage, term_id } = self.witnesses.position(self.durable_revision());
+            drives.record(TermPosition { term_id, lineage });
+            self.with_volume(Volume::committed);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
-//! Checks a volume's store against the positions that running clients have seen.
+//! Checks a volume's store against the positions that running clients and [drives](crate::drive_witnesses) have seen.
 //!
-//! The manager and the drives learn of a volume's revision a second or two late, but a client learns of it with each
+//! The manager and most drives learn of a volume's revision a second or two late, but a client learns of it with each
 //! reply. A client may join late, when new changes have taken an old copy past the revision that the client saw. So
 //! revisions alone prove nothing, and the store keeps the revision at which each recent term began.
 //!

@@ -179,6 +179,14 @@ pub struct Lineage {
     pub revision: u64,
 }
 
+/// How far one term of a meta leader has made its volume's log durable. Drives store this type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermPosition {
+    /// Drawn at random for each term.
+    pub term_id: u64,
+    pub lineage: Lineage,
+}
+
 /// The latest known lineage of each volume, in the order of their numbers. Drives store this type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeLineages(pub Vec<(u32, Lineage)>);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use catena_types::heartbeat::BayInfo;
+use catena_types::heartbeat::{BayInfo, TermPosition};
 use catena_types::{BLOCK_BYTES, ChainId, ChainVersion, ChunkId, Refusal, TargetId, Version, Write};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,16 @@ pub enum Request {
     /// version. With no `cached_version` it gets the staged version. Answered with `Data`, in which a block that is
     /// corrupt there fails its checksum, or with `Refused`.
     ReadStored(Read),
+    /// From servers only. Saves the position of a volume's log on any one drive. Answered with `PositionRecorded` once
+    /// that is durable, or with `Refused`.
+    RecordPosition {
+        /// The volume's number.
+        volume: u16,
+        /// What its leader has made durable in its store.
+        position: TermPosition,
+    },
+    /// From servers only. Asks what the drives have recorded for this volume. Answered with `Positions`.
+    Positions(u16),
 }
 
 /// A request for a range of one chunk.
@@ -127,6 +137,19 @@ pub enum Response {
     Inspected(Inspection),
     /// The drive that was added or removed, if there was one; or why that was refused.
     Bay(Result<Option<BayInfo>, String>),
+    /// Answers `RecordPosition`.
+    PositionRecorded,
+    /// Answers `Positions`.
+    Positions(Positions),
+}
+
+/// What one server's drives have recorded of one volume's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Positions {
+    /// The last position of each recent term, on each drive.
+    pub terms: Vec<TermPosition>,
+    /// False if one of the server's drives is not open.
+    pub is_complete: bool,
 }
 
 /// One page of a member's copies, for comparison with the other members'.
@@ -195,7 +218,7 @@ impl Request {
             }
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessOverloaded { read, .. } | Self::ReadStored(read) => Some(read.route),
-            Self::Ack => None,
+            Self::Ack | Self::RecordPosition { .. } | Self::Positions(_) => None,
             Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }

@@ -198,6 +198,8 @@ impl LaneHandler for Node {
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
+            | Request::RecordPosition { .. }
+            | Request::Positions(_)
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {

@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use catena_types::heartbeat::Lineage;
+use catena_types::heartbeat::{Lineage, TermPosition};
 use catena_types::{ChainId, ChunkId, ClusterId, FormatLevel, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::sector::SECTOR_BYTES;
 use crate::disk::{Disk, DiskFile, Mutation, at};
 use crate::record::encode;
 use crate::{Error, FAULT_FILE, Result, THROTTLE_FILE};
@@ -25,6 +26,7 @@ pub const INDEX_FILE: &str = "index";
 pub const LOG_FILE: &str = "log";
 pub const LOG_MIRROR_FILE: &str = "log-mirror";
 pub const NEWEST_FILE: &str = "newest";
+const POSITIONS_FILE: &str = "positions";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
@@ -190,6 +192,22 @@ impl Directory {
         file.sync()
     }
 
+    /// Each volume's positions, as last recorded. Damaged ones count as absent.
+    pub fn positions(&self) -> BTreeMap<u16, Vec<TermPosition>> {
+        let bytes = fs::read(self.path.join(POSITIONS_FILE)).unwrap_or_default();
+        let sectors = (0..=u16::MAX).zip(bytes.chunks(SECTOR_BYTES));
+        sectors.filter_map(|(volume, sector)| Some((volume, decode_checked(sector)?))).collect()
+    }
+
+    /// Overwrites the volume's own sector, which is atomic and takes one sync.
+    pub fn record_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
+        let file = self.open(POSITIONS_FILE).or_else(|_| self.create(POSITIONS_FILE))?;
+        let mut sector = encode_checked(&positions);
+        sector.resize(SECTOR_BYTES, 0);
+        file.write(u64::from(volume) * SECTOR_BYTES as u64, &sector)?;
+        Ok(file.sync()?)
+    }
+
     /// Reads one of the [`SIDECAR_FILES`]. The drive works without any of them, so a damaged one counts as absent.
     pub fn read_sidecar<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         let bytes = fs::read(self.path.join(name)).ok()?;
@@ -283,8 +301,17 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 }
 
 fn is_ours(name: &str) -> bool {
-    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE, NEWEST_FILE]
-        .contains(&name)
+    [
+        IDENTITY_FILE,
+        FORMATTING_FILE,
+        LINEAGE_FILE,
+        INDEX_FILE,
+        LOG_FILE,
+        LOG_MIRROR_FILE,
+        NEWEST_FILE,
+        POSITIONS_FILE,
+    ]
+    .contains(&name)
         || SIDECAR_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))
         || data_file_number(name).is_some()
 }

@@ -6,6 +6,7 @@ mod lineage;
 mod lost_chunks;
 mod maintenance;
 mod meter;
+mod positions;
 pub(crate) mod probe;
 pub(crate) mod repair;
 mod traffic;
@@ -29,6 +30,7 @@ use self::lineage::LineageGuard;
 use self::lost_chunks::LostChunks;
 use self::maintenance::Tombstones;
 use self::meter::Meter;
+use self::positions::Positions;
 use crate::admission::Shares;
 use crate::budget::Budget;
 use crate::replica::ReplicaHandle;
@@ -66,6 +68,7 @@ pub struct Target {
     pub hot_read_lock: parking_lot::FairMutex<()>,
     pub tombstones: Tombstones,
     pub lineage_guard: LineageGuard,
+    pub positions: Positions,
     /// The index has sectors that cannot be repaired. The drive keeps serving from its caches until the manager allows
     /// it to be reformatted.
     pub has_lost_index_sectors: AtomicBool,
@@ -93,6 +96,7 @@ pub struct Target {
 pub struct LoadedDrive {
     pub drive: Drive,
     lineage_guard: LineageGuard,
+    positions: Positions,
     space: (u64, u64),
     lost_chunks: LostChunks,
 }
@@ -100,14 +104,14 @@ pub struct LoadedDrive {
 impl LoadedDrive {
     pub fn load(drive: Drive) -> Self {
         let (lineage_guard, lost_chunks) = (LineageGuard::new(&drive), LostChunks::load(&drive));
-        Self { lineage_guard, space: drive.space(), lost_chunks, drive }
+        Self { lineage_guard, positions: Positions::load(&drive), space: drive.space(), lost_chunks, drive }
     }
 }
 
 impl Target {
     /// It never waits for the drive.
     pub fn start(
-        LoadedDrive { drive, lineage_guard, space, lost_chunks }: LoadedDrive,
+        LoadedDrive { drive, lineage_guard, positions, space, lost_chunks }: LoadedDrive,
         open_sequence: u32,
         peers: Arc<Peers>,
         write_memory_bytes: usize,
@@ -116,6 +120,7 @@ impl Target {
         let target = Arc::new(Self {
             id: drive.id(),
             lineage_guard,
+            positions,
             space: space.into(),
             lost_chunks,
             drive,

@@ -1,0 +1,105 @@
+//! Hears the drives on which earlier leaders have recorded the position of the volume's log.
+//!
+//! A leader records each position on two servers before it releases the replies. Nothing says which two, so every server
+//! is asked: once before a new process campaigns, and in each term until all have answered.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use catena_chunk_client::{ChunkClient, WITNESSES};
+use catena_types::heartbeat::TermPosition;
+use catena_wire::manager::{Request, Response, Status};
+use catena_wire::meta::LogPosition;
+use tokio::time::sleep;
+
+use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const STARTING_INTERVAL: Duration = Duration::from_millis(200);
+const LEADING_INTERVAL: Duration = Duration::from_secs(1);
+/// While a leader waits for servers, it asks the manager for their addresses once in so many rounds.
+const ROUNDS_PER_STATUS: usize = 30;
+/// After a power cut the manager takes up to this long to find that chains are unproven.
+const OUTAGE_NOTICED_AFTER: Duration = Duration::from_secs(15);
+
+/// One round of questions to all storage servers, and the repeats for those that do not answer.
+pub struct DriveWitnesses<'a> {
+    guard: &'a LineageGuard<'a>,
+    chunks: &'a ChunkClient,
+    /// The servers that have answered for all their drives.
+    heard: BTreeSet<SocketAddr>,
+}
+
+impl<'a> DriveWitnesses<'a> {
+    pub fn new(guard: &'a LineageGuard<'a>, chunks: &'a ChunkClient) -> Self {
+        Self { guard, chunks, heard: BTreeSet::new() }
+    }
+
+    /// Returns the positions that the servers have. If both witnesses may be among servers that have yet to return from a
+    /// power cut, it waits for them, for as long as their chains do.
+    pub async fn hear_before_campaign(mut self) -> anyhow::Result<Vec<LogPosition>> {
+        let (began, mut seen, mut has_warned) = (Instant::now(), Vec::new(), false);
+        loop {
+            let status = self.status().await?;
+            for position in self.ask(&status).await? {
+                if !seen.contains(&position) {
+                    seen.push(position);
+                }
+            }
+            let silent = self.silent(&status).len();
+            let may_be_unnoticed = !status.unavailable.is_empty()
+                && 2 * silent > status.servers.len()
+                && began.elapsed() < OUTAGE_NOTICED_AFTER;
+            if silent < WITNESSES || status.unproven.is_empty() && !may_be_unnoticed {
+                return Ok(seen);
+            }
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    silent,
+                    "waiting for storage servers, which may know of changes that the store has lost; start them, or \
+                     see `catena trust`"
+                );
+            }
+            sleep(STARTING_INTERVAL.max(began.elapsed() / 10).min(LEADING_INTERVAL)).await;
+        }
+    }
+
+    /// Returns if a server, however late it comes, has a position for which `is_lacking` holds.
+    pub async fn until_contradicted(
+        mut self,
+        is_lacking: impl Fn(LogPosition) -> bool,
+    ) -> anyhow::Result<()> {
+        loop {
+            let status = self.status().await?;
+            for _ in 0..ROUNDS_PER_STATUS {
+                if self.ask(&status).await?.into_iter().any(&is_lacking) {
+                    return Ok(());
+                }
+                if self.silent(&status).is_empty() {
+                    return std::future::pending().await;
+                }
+                sleep(LEADING_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn status(&self) -> anyhow::Result<Box<Status>> {
+        let Response::Status(status) = self.guard.ask(&Request::Status).await? else { bail!(UNKNOWN_ANSWER) };
+        Ok(status)
+    }
+
+    fn silent(&self, status: &Status) -> Vec<SocketAddr> {
+        status.servers.iter().map(|server| server.address).filter(|it| !self.heard.contains(it)).collect()
+    }
+
+    async fn ask(&mut self, status: &Status) -> anyhow::Result<Vec<LogPosition>> {
+        let (chunks, volume, servers) = (self.chunks.clone(), self.guard.volume.0, self.silent(status));
+        let answers =
+            tokio::task::spawn_blocking(move || chunks.positions(volume, &servers, ANSWER_TIMEOUT)).await?;
+        self.heard.extend(answers.iter().filter(|(_, it)| it.is_complete).map(|(address, _)| *address));
+        let positions = answers.into_iter().flat_map(|(_, answer)| answer.terms);
+        Ok(positions.map(|TermPosition { term_id, lineage }| LogPosition { lineage, term_id }).collect())
+    }
+}
