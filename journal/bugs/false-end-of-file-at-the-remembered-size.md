@@ -3,20 +3,22 @@
 **Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Another host extended an open file and synced it. These calls, and `splice`, stopped at the old size until the next
-`stat` or `open`.
+`stat` or `open`, and a load there gave `SIGBUS`.
 
 **Cause.** The kernel compares the offset with the remembered size, and returns 0 without asking the mount.
 
-**Fix.** The mount raises the remembered size before it answers a page read, and when a copy reaches that size. It also raises it once a
-second, for each file that is open only for reading, or is mapped.
+**Fix.** A host that has a file open for reading [follows its size](../followed-sizes.md). A call that changes the size, synced or not, returns only once every
+follower has raised its remembered size.
 
-**Cost.** A host asks meta once a second about each such file that another host is writing.
+**Cost.** While another host follows a file, each write that extends it is as slow as a synced one, and waits for up to 11 s if a follower has died.
+A write that [may be an append](valid-calls-fail-with-no-fault.md) is refused at more offsets on a host that follows. Files that no other host has open cost nothing more.
 
-**What remains.** Until about a second after the writer has published its size, a call that starts at or past the remembered size still returns 0, and a load there gives `SIGBUS`.
-For a file that is open for writing and not mapped, that lasts until a `stat`. `fuse_direct_IO`, `generic_copy_file_checks`,
-`filemap_splice_read` and `filemap_fault` all test `i_size_read` before any request. Two exact fixes were considered and not built. Giving
-the kernel too large a size makes `lseek(SEEK_END)` wrong instead. Having every extending write and append wait for each host that has the
-file open ends write-behind, and costs a shared log one message for each reader and record.
+**What remains.**
 
-**Test.** `test_reading_reaches_the_bytes_that_another_host_has_added`, whose cases `at once` are expected to fail, and
-`test_a_copy_that_starts_inside_the_remembered_size_reaches_the_true_end` in `testing/regressions/test_stale_kernel_state.py`.
+- A descriptor that is also open for writing follows only from its first read, if the file was empty, the caller is hidden, or it has `O_APPEND` or `O_DIRECT`.
+  That first read can stop at the old size. Following these at once was tried, and [made valid writes fail](../followed-sizes.md#who-follows).
+- Nothing reaches a host that has been cut off for 10 s, until a second after it is back. A writer of the previous release announces nothing, so its synced bytes take a second too.
+- If the growth overlaps a `stat` on this host that finds the file shorter than the remembered size, or overlaps a truncate on this host, that reply can lower the size again for a moment.
+
+**Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the five tests after it in `testing/regressions/test_stale_kernel_state.py`, and
+`crates/meta/src/volume/tests/followers.rs`. The cases `at once` of `test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added` are expected to fail.

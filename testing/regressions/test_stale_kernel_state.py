@@ -32,6 +32,7 @@ from harness import (
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
+APPEND = os.O_WRONLY | os.O_APPEND
 
 
 def through_a_pipe(move):
@@ -198,17 +199,8 @@ def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
     expect(is_gone, "a load gives the old bytes 15 s after another host synced new ones")
 
 
-@pytest.mark.parametrize(
-    "when",
-    [
-        "soon",
-        pytest.param(
-            "at once", marks=known_issue("false-end-of-file-at-the-remembered-size", sometimes=True)
-        ),
-    ],
-)
 @pytest.mark.parametrize("call", ["copy_file_range", "sendfile", "splice", "io_submit", "direct io_submit"])
-def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call, when):
+def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call):
     lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a" * PAGE)
@@ -221,9 +213,84 @@ def test_reading_reaches_the_bytes_that_another_host_has_added(lab, call, when):
 
     read = {"copy_file_range": copied, "sendfile": sent, "splice": spliced}.get(call, read_asynchronously)
     found = read(source, PAGE, PAGE)
-    if when == "soon":
-        found = found or eventually(lambda: read(source, PAGE, PAGE), 20)
     expect(found == b"b" * PAGE, f"{call} of the second page gives {summary(found)}")
+
+
+@pytest.mark.parametrize("opened", ["before the writer", "after the writer", "as the owner"])
+def test_reading_reaches_each_unsynced_way_of_growing_a_file(lab, opened):
+    lab.up(mounts=3)
+    write_file(lab.path(1, "file"), b"a")
+    flags = os.O_RDWR if opened == "as the owner" else os.O_RDONLY
+    if opened != "after the writer":
+        reader = os.open(lab.path(0, "file"), flags)
+    if opened == "as the owner":
+        os.write(reader, b"a")
+    writer, appender = os.open(lab.path(1, "file"), os.O_WRONLY), os.open(lab.path(2, "file"), APPEND)
+    os.pwrite(writer, b"a", 0)
+    if opened == "after the writer":
+        reader = os.open(lab.path(0, "file"), flags)
+    changes = [
+        ("pwrite", 100, lambda: os.pwrite(writer, b"w" * 100, size)),
+        ("a long pwrite", 2 * MIB, lambda: os.pwrite(writer, b"w" * 2 * MIB, size)),
+        ("an append", 100, lambda: os.write(appender, b"w" * 100)),
+        ("a long append", MIB, lambda: os.write(appender, b"w" * MIB)),
+        ("ftruncate", 100, lambda: os.ftruncate(writer, size + 100)),
+        ("fallocate", 100, lambda: os.posix_fallocate(writer, size, 100)),
+    ]
+    size = 1
+    for name, length, change in changes * 3:
+        change()
+        size += length
+        expect(len(read_asynchronously(reader, size - 1, 2)) == 1, f"a read stops short after {name}")
+
+
+@pytest.mark.parametrize("fault", ["crash", "remount", "failover"])
+def test_reading_reaches_new_bytes_after_a_fault(lab, fault):
+    lab.up()
+    here, there = lab.paths("file")
+    writer = os.open(there, os.O_WRONLY | os.O_CREAT)
+    os.write(writer, b"a")
+    reader = os.open(here, os.O_RDWR)
+    if fault == "failover":
+        lab.kill("meta-0")
+        lab.do("start", "meta-0")
+    elif fault == "remount":
+        lab.catena("remount", lab.path(0))
+    else:
+        lab.crash("mount-0")
+    for offset in range(1, 20):
+        os.write(writer, b"b")
+        expect(read_asynchronously(reader, offset, 1) == b"b", f"a read at {offset} stops short")
+
+
+@pytest.mark.parametrize(
+    "when",
+    ["after a read", pytest.param("at once", marks=known_issue("false-end-of-file-at-the-remembered-size"))],
+)
+@pytest.mark.parametrize("flag", [os.O_APPEND, os.O_DIRECT])
+def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab, flag, when):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a" * PAGE)
+    descriptor = os.open(here, os.O_RDWR | flag)
+    if when == "after a read":
+        read_asynchronously(descriptor, 0, PAGE)
+    write_file(there, b"b" * PAGE, PAGE)
+    found = read_asynchronously(descriptor, PAGE, PAGE)
+    expect(found == b"b" * PAGE, f"the second page reads as {summary(found)}")
+
+
+def test_hosts_that_follow_a_file_can_all_resize_it_at_once(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "file"), b"x")
+
+    def resize(descriptor):
+        for size in range(50):
+            os.ftruncate(descriptor, size * 7 % 50)
+            os.pwrite(descriptor, b"x", size)
+
+    calls = [in_thread(resize, os.open(lab.path(host, "file"), os.O_RDWR)) for host in range(3)]
+    expect(all(call.outcome(60) is None for call in calls), "the hosts wait for each other")
 
 
 def test_a_copy_that_starts_inside_the_remembered_size_reaches_the_true_end(lab):

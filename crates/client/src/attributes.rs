@@ -159,6 +159,17 @@ impl Client {
         Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
     }
 
+    /// The size that [`Self::getattr`] gives. This needs no names lease.
+    pub fn size(&self, inode: InodeId) -> Result<u64> {
+        let inode = self.core.inode(inode)?;
+        let state = inode.state.lock();
+        if state.knows_contents() && inode.session.is_valid() {
+            return Ok(state.attributes.size);
+        }
+        drop(state);
+        Ok(self.core.status(&inode)?.size)
+    }
+
     /// As [`Self::getattr`], but the size may leave out what another client has yet to publish. So this never waits for a
     /// writer that is silent, or costs it its lease.
     pub fn published_attributes(&self, inode: InodeId) -> Result<Attributes> {
@@ -307,6 +318,8 @@ impl Core {
         let outcome = self.apply_changes(inode, file, changes);
         if truncates > 0 && outcome.is_ok() {
             self.own_for_write_backs(inode);
+            // Also after a shrink, so that no follower is still about to give its kernel an older, larger size.
+            self.announce_size(inode, &mut inode.state.lock(), None);
         }
         inode.state.lock().pages.truncates -= truncates;
         outcome

@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
@@ -160,6 +160,8 @@ pub(crate) struct Core {
     pub has_used_locks: AtomicBool,
     /// See [`Client::end_stores`].
     pub refuses_pages: AtomicBool,
+    /// See [`Client::on_new_size`].
+    pub raise_size: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
 }
 
 /// A client that has reached the cluster and has no session yet, so it can wait beside the client that it will replace.
@@ -288,6 +290,7 @@ impl Core {
             recovery,
             is_stopping: AtomicBool::new(false),
             has_used_locks: AtomicBool::new(false),
+            raise_size: OnceLock::new(),
             refuses_pages: AtomicBool::new(false),
         }
     }

@@ -20,6 +20,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
+use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
@@ -105,6 +106,7 @@ pub(crate) struct State {
     /// A cache above this client may have pages of the file, whether it is open or not.
     pub pages: Pages,
     pub write_backs: WriteBacks,
+    pub following: Following,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
     pub frozen: FrozenChunks,
@@ -201,6 +203,7 @@ impl State {
             lease_generation: 0,
             pages: Pages::default(),
             write_backs: WriteBacks::default(),
+            following: Following::default(),
             layout: Layout::default(),
             frozen: FrozenChunks::default(),
             data: FileData::default(),
@@ -339,6 +342,7 @@ impl State {
         self.is_immutable = info.is_immutable;
         self.recently_used = true;
         self.names |= info.names;
+        self.following.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
@@ -420,7 +424,8 @@ impl State {
 
     /// A release that gives up nothing. The caller sets the flags that it needs.
     pub fn release(&self, inode: InodeId) -> Release {
-        Release { inode, serial: self.serial, names: false, mode: false, forget: false, abandon: false }
+        let (serial, follows) = (self.serial, self.following.handles > 0);
+        Release { inode, serial, names: false, mode: false, forget: false, abandon: false, follows }
     }
 
     /// The release of a write mode under which a write may still land. It makes meta fence the file.
@@ -450,6 +455,7 @@ impl State {
             mode,
             locked: self.locks.holds_any(),
             is_appender: self.appenders.is_claimed(),
+            follows: self.following.handles > 0,
         })
     }
 }
@@ -478,6 +484,7 @@ mod tests {
             has_dropped_writes: false,
             reported_loss: Serial::default(),
             unsynced: Default::default(),
+            is_followed: false,
         }
     }
 

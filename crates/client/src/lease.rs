@@ -240,6 +240,7 @@ impl Core {
     /// the lost ones in its reply to the join.
     fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
+        state.following.record_expiry();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
             state.end_mode();
@@ -270,6 +271,7 @@ impl Core {
         state.end_mode();
         state.held = false;
         state.appenders.record_hold_ended();
+        state.following.record_expiry();
         state.save_all();
         inode.changed.notify_all();
     }
@@ -323,13 +325,16 @@ impl LeaseHolder for Core {
         let (Notice::Recall(Recall { inode, .. })
         | Notice::QuerySize { inode, .. }
         | Notice::QueryLocks { inode, .. }
+        | Notice::SizeChanged { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = locks::confirm(&inode, serial),
+            Notice::SizeChanged { serial, .. } => core.answer_size_notice(&inode, serial),
             Notice::QuerySize { serial, .. } => {
+                inode.state.lock().following.record_query(serial);
                 let Ok(status) = core.status_for_others(&inode) else { return };
                 let _ = inode.session.call(Operation::ReportSize {
                     inode: inode.id,

@@ -31,6 +31,7 @@ mod client;
 mod data_cache;
 mod error;
 mod file;
+mod following;
 mod handle;
 mod handover;
 mod inode;

@@ -57,6 +57,8 @@ impl Metrics {
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }
+            | ConfirmSize { .. }
+            | AnnounceSize { .. }
             | AwaitFence { .. }
             | Leave => {
                 return None;
@@ -64,6 +66,7 @@ impl Metrics {
             Lookup { .. }
             | LookupWithPrefetch { .. }
             | Acquire { .. }
+            | FollowSize { .. }
             | List { .. }
             | ListViews { .. }
             | CheckNames { .. }

@@ -504,7 +504,8 @@ impl Rig<'_> {
         self.settle();
         for notice in std::mem::take(&mut self.peer(client).notices) {
             if let Notice::Recall(Recall { inode, serial, names, mode, unlinked }) = notice {
-                let release = Release { inode, serial, names, mode, forget: unlinked, abandon: false };
+                let release =
+                    Release { inode, serial, names, mode, forget: unlinked, abandon: false, follows: false };
                 self.call(client, None, vec![release], Operation::Release);
             }
         }

@@ -13,7 +13,9 @@ use super::cursor::{DirectoryCursor, DirectoryEntry};
 use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
-use crate::recovery::{Saved, SavedAppender, SavedError, SavedHandle, SavedHandleLimit, warn_if_unsaved};
+use crate::recovery::{
+    Saved, SavedAppender, SavedError, SavedFollower, SavedHandle, SavedHandleLimit, warn_if_unsaved,
+};
 use crate::{Error, Result};
 
 /// Handle numbers are reserved in the recovery table this many at a time.
@@ -30,6 +32,7 @@ pub(crate) struct OpenFile {
     /// reports only what no sync has reported, until it has reported a loss itself.
     pub known_loss: Mutex<Option<Serial>>,
     appender: Mutex<Option<Saved<SavedAppender>>>,
+    follower: Mutex<Option<Saved<SavedFollower>>>,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
@@ -47,6 +50,7 @@ impl OpenFile {
             errors_at_open,
             known_loss: Mutex::default(),
             appender: Mutex::default(),
+            follower: Mutex::default(),
             first_write_error: saved
                 .first_write_error
                 .as_ref()
@@ -61,6 +65,11 @@ impl OpenFile {
     /// Whether the handle was opened to append, or has appended.
     pub fn is_appender(&self) -> bool {
         self.appender.lock().is_some()
+    }
+
+    /// Whether the handle [follows](crate::following) its file's size.
+    pub fn is_follower(&self) -> bool {
+        self.follower.lock().is_some()
     }
 
     pub fn record_write_error(&self, error: &Error) {
@@ -196,10 +205,14 @@ impl HandleTable {
     pub fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
         let file = self.open.write().remove(&handle).ok_or(Errno::BADF)?;
         *file.saved.lock() = None;
-        let appender = file.appender.lock().take();
-        if appender.is_some() {
-            file.inode.state.lock().appenders.record_closed();
+        let mut state = file.inode.state.lock();
+        if file.appender.lock().take().is_some() {
+            state.appenders.record_closed();
         }
+        if file.follower.lock().take().is_some() {
+            state.following.record_closed();
+        }
+        drop(state);
         Ok(file)
     }
 
@@ -213,6 +226,22 @@ impl HandleTable {
         if let Ok(file) = self.get(Handle(saved.0)) {
             *file.appender.lock() = Some(saved);
             file.inode.state.lock().appenders.restore();
+        }
+    }
+
+    /// Call with the inode locked. Returns whether the handle is open, and has only now become a follower.
+    pub fn record_follower(&self, file: &OpenFile) -> bool {
+        if file.is_follower() || file.saved.lock().is_none() {
+            return false;
+        }
+        warn_if_unsaved(Saved::set(&mut file.follower.lock(), &self.recovery, SavedFollower(file.handle.0)));
+        file.is_follower()
+    }
+
+    pub fn restore_follower(&self, saved: Saved<SavedFollower>) {
+        if let Ok(file) = self.get(Handle(saved.0)) {
+            *file.follower.lock() = Some(saved);
+            file.inode.state.lock().following.handles += 1;
         }
     }
 

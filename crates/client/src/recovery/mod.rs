@@ -8,6 +8,7 @@
 //! | [`SavedEra`] | Fails the handles that are open for writing, if the volume has been restored meanwhile. |
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
 //! | [`SavedAppender`] | Claims the file as an appender, and reports no appends that were lost earlier through that handle. |
+//! | [`SavedFollower`] | Goes on following the size of that handle's file. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //!
@@ -83,6 +84,7 @@ impl Core {
             self.restore_handle(saved)?;
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }

@@ -51,6 +51,10 @@ pub(crate) struct SavedHandle {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedAppender(pub u64);
 
+/// The handle with this number [follows](crate::following) its file's size.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedFollower(pub u64);
+
 /// A file that has unsynced writes or has had errors. Both are in one record, so that writes which are dropped change
 /// from the first to the second atomically.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -132,6 +136,10 @@ impl Value for SavedEra {
 
 impl Value for SavedAppender {
     const KIND: Kind = Kind(7);
+}
+
+impl Value for SavedFollower {
+    const KIND: Kind = Kind(12);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -237,6 +245,7 @@ mod tests {
         check(SavedSession { volume: 3, clients: vec![ClientId(4), ClientId(5)] }, Kind(1), &[0, 3, 2, 4, 5]);
         check(SavedHandleLimit(300), Kind(2), &[0, 172, 2]);
         check(SavedAppender(7), Kind(7), &[0, 7]);
+        check(SavedFollower(7), Kind(12), &[0, 7]);
         for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
             let handle = SavedHandle {
                 number: 7,

@@ -310,6 +310,8 @@ impl Core {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
             file.check_writes(state)?;
         }
+        let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
+        self.announce_size(&file.inode, state, end);
         Ok(offset)
     }
 
@@ -469,7 +471,8 @@ impl Core {
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
         state.mark_unsynced()?;
-        write.write_options.accepted.filter(|_| !write.must_commit).inspect(|accepted| accepted());
+        let may_return = !write.must_commit && !state.must_announce(range.end);
+        write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];

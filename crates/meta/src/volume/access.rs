@@ -157,8 +157,8 @@ impl Volume {
 
     /// Refuses a guest that is late in answering a recall, or in claiming its holds after a failover.
     fn check_not_overdue(&self, client: ClientId) -> Result<(), Error> {
-        let mut recalls =
-            self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
+        let session = self.sessions.get(&client).into_iter();
+        let mut recalls = session.flat_map(|it| it.recalled.values().chain(it.size_notices.values()));
         let is_late =
             recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT) || self.is_late_to_claim(client);
         if is_late { Err(Error::Busy) } else { Ok(()) }
@@ -187,6 +187,8 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::ListXattrs { .. }
         | Operation::ReportSize { .. }
         | Operation::ConfirmLocks { .. }
+        | Operation::FollowSize { .. }
+        | Operation::ConfirmSize { .. }
         | Operation::Sync { .. }
         | Operation::TestLock { .. } => Ok(()),
         // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.

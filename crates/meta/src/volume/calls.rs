@@ -43,6 +43,11 @@ impl Volume {
             Operation::Release => self.reply(ticket, Ok(Reply::Done)),
             Operation::ReportSize { inode, query, size_and_time: status } => {
                 self.report(client, inode, query, status);
+                self.record_informed(inode, client, query);
+                self.reply(ticket, Ok(Reply::Done));
+            }
+            Operation::ConfirmSize { inode, query, follows } => {
+                self.confirm_size(inode, client, query, follows);
                 self.reply(ticket, Ok(Reply::Done));
             }
             Operation::ConfirmLocks { inode, query } => {
@@ -181,7 +186,11 @@ impl Volume {
                 self.journal.gate()
             }
             (
-                Operation::Lookup { .. } | Operation::Acquire { .. } | Operation::Locate { .. },
+                Operation::Lookup { .. }
+                | Operation::Acquire { .. }
+                | Operation::Locate { .. }
+                | Operation::FollowSize { .. }
+                | Operation::AnnounceSize { .. },
                 Ok(Reply::InodeInfo(info)),
             ) => self.gate_of_info(info),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
@@ -240,6 +249,7 @@ impl Volume {
             Operation::Release
             | Operation::ReportSize { .. }
             | Operation::ConfirmLocks { .. }
+            | Operation::ConfirmSize { .. }
             | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.context(), *parent, name, *want);
@@ -255,6 +265,14 @@ impl Volume {
             }
             Operation::Acquire { inode, want, .. } => {
                 return self.acquire(waiter.context(), *inode, *want).map(reply);
+            }
+            Operation::FollowSize { inode } => {
+                self.follow(*inode, client)?;
+                return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
+            }
+            Operation::AnnounceSize { inode } => {
+                self.announce_size(waiter, *inode)?;
+                return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
             Operation::Locate { inode, bytes } => {
                 return self.locate(waiter.context(), *inode, bytes).map(reply);

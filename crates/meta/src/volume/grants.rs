@@ -360,6 +360,7 @@ impl Volume {
             reported_loss: self.sync_state(inode).reported,
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             unsynced: Unsynced::Nothing,
+            is_followed: self.is_followed(inode, client),
         }
     }
 

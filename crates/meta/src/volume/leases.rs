@@ -128,8 +128,11 @@ impl Volume {
     }
 
     pub(super) fn release(&mut self, client: ClientId, release: Release) {
-        let Release { inode, serial, names, mode, forget, abandon } = release;
+        let Release { inode, serial, names, mode, forget, abandon, follows } = release;
         let Some(&hold) = self.leases.get(inode, client) else { return };
+        if follows {
+            self.add_follower(inode, client);
+        }
         if (names || forget) && hold.names.granted <= serial {
             self.edit_hold(inode, client, |hold| hold.names = Names::default());
         }
@@ -159,6 +162,7 @@ impl Volume {
         assert!(!self.tree.writers.contains(&(inode, client)), "{client} still writes inode {inode}");
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
         self.leases.remove(inode, client);
+        self.drop_from_followers(inode, client);
         self.session(client).held.remove(&inode);
         self.queue_if_unused(inode);
     }

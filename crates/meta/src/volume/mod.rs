@@ -22,7 +22,7 @@
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
-//! | Leases | `grants`, `leases`, `holders`, `contention` | `Leases`, `Contention` |
+//! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
@@ -36,6 +36,7 @@ mod calls;
 mod capacity;
 mod contention;
 mod direct_appends;
+mod followers;
 mod gaps;
 mod garbage;
 mod grants;
@@ -201,6 +202,7 @@ pub struct Volume {
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
+    followers: BTreeMap<InodeId, followers::Followers>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
     range_recalls: RangeRecalls,
@@ -241,6 +243,7 @@ impl Volume {
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),
+            followers: BTreeMap::new(),
             shared: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),
             backlogs: Backlogs::default(),

@@ -81,6 +81,8 @@ pub struct Session {
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
     /// The serial of each [`Notice::QueryLocks`] that the client has yet to answer.
     pub lock_queries: BTreeMap<InodeId, Serial>,
+    /// When each [`Notice::SizeChanged`] that the client has yet to answer was sent.
+    pub size_notices: BTreeMap<InodeId, Moment>,
     /// The client will not retry any call with a lower sequence number.
     pub oldest_in_flight: u64,
     /// For a guest: when each inode's names lease (`true`) or mode (`false`) was recalled. An answered recall
@@ -465,6 +467,9 @@ impl Volume {
         {
             self.suspect_writer(claim.inode, client);
         }
+        if claim.follows {
+            self.add_follower(claim.inode, client);
+        }
         if self.tree.orphans.contains(&claim.inode) {
             self.tell_unlinked(claim.inode, client);
         }
@@ -509,6 +514,7 @@ impl Volume {
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             self.edit_hold(inode, client, |hold| hold.expire());
+            self.drop_from_followers(inode, client);
             self.unshare_if_used_without(inode, client);
         }
         self.backlogs.acknowledge_session(client);

@@ -47,6 +47,7 @@ impl Volume {
         let Some(session) = self.sessions.get(&predecessor) else { return };
         for inode in session.held.clone() {
             self.edit_hold(inode, successor, |_| ());
+            self.move_following(inode, predecessor, successor);
         }
         self.move_locks(predecessor, successor);
         // This leader does not know which unlinked files the predecessor had open.

@@ -4,11 +4,12 @@ use std::cell::{Cell, LazyCell};
 use std::sync::Arc;
 
 use catena_client::{
-    Client, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
+    Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
 };
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::growth::follows_from_open;
 use super::{AMBIGUOUS, Adapter, Answer, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -47,6 +48,9 @@ impl Adapter {
         }
         self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
+        if follows_from_open(request.flags, header.pid, self.files.may_be_shorter_than(node, 1)) {
+            self.growth.follow(inode, Handle(open.handle));
+        }
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         Ok(open)
@@ -103,6 +107,7 @@ impl Adapter {
             let filled = self.read(node, header, request, call, memory)?;
             return Ok(Answer::Read { filled, _permit: None, _pinned: None });
         }
+        self.growth.follow(InodeId(header.node), Handle(request.handle));
         self.write_back_aliases(node, &request);
         let pinned = self.pinned_pages.begin_read(header, request.size as usize);
         let filled = self.read(node, header, request, call, memory)?;
@@ -160,6 +165,8 @@ impl Adapter {
             let filled = self.files.read_pages(inode, node, bytes.clone(), &interrupt, || {
                 let size = lease.acquire().errno()?;
                 drop(wait.take());
+                // Under this lease it asks meta nothing, and the size is raised below.
+                self.client.follow_size(handle).errno()?;
                 // Past the end, the remembered size is too large. Preparing would make the kernel ignore the short answer
                 // that corrects it, and keep pages of zeros.
                 if request.offset < size {
@@ -329,6 +336,7 @@ impl Adapter {
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
+        self.growth.follow(InodeId(header.node), Handle(request.source));
         let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
         while copied < wanted {
             let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
@@ -364,7 +372,7 @@ impl Adapter {
         }
         // The kernel has cut the copy at the source's remembered size, where it would end the next one too.
         if self.files.may_have_had_size(node, request.source_offset + copied) && target.0 != header.node {
-            self.growth.follow(InodeId(header.node), Client::getattr);
+            self.growth.catch_up(InodeId(header.node));
         }
         self.check_may_copy_into(target)?;
         if copied > 0 {

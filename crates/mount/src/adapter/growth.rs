@@ -1,16 +1,18 @@
-//! Raises the remembered size of the files that are being read, once another host has extended them.
+//! Raises the remembered size of the files that are being read, when another host extends them.
 //!
-//! The kernel ends an asynchronous read, a copy or a mapping at that size without a request. So nothing else would show
-//! the new bytes to a program that follows a file and never calls `stat`.
+//! The kernel ends an asynchronous read, a copy or a mapping at that size without a request. So the mount
+//! [follows](Client::follow_size) those files, and the other host's call waits for the raise. The sizes are also fetched
+//! once a second, since nothing is announced by the previous release, or to a host that is cut off.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use catena_client::{Attributes, Client, InodeId};
-use parking_lot::Mutex;
+use catena_client::{Attributes, Client, Handle, InodeId};
+use parking_lot::RwLock;
 
 use super::ToErrno;
+use crate::fuse::caller;
 use crate::kernel::files::Files;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -19,45 +21,73 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub struct Growth {
     client: Client,
     files: Arc<Files>,
-    /// Held while a size is raised. A handover holds it too, since a successor must know every size.
-    pub raising: Mutex<()>,
+    /// Shared while a size is raised. A handover takes it, since a successor must know every size.
+    pub raising: RwLock<()>,
+}
+
+/// Whether a handle that `thread` is opening follows its file at once. Any other does from its first read.
+///
+/// Many programs open a file for reading and writing, and only write. Following would make each appender to a shared log
+/// wait for all the others. It would also make more writes [ambiguous](crate::kernel::sizes), and those of a hidden or
+/// asynchronous caller are then refused.
+pub fn follows_from_open(flags: i32, thread: u32, is_empty: bool) -> bool {
+    let is_for_writing = is_empty || flags & (libc::O_APPEND | libc::O_DIRECT) != 0;
+    match flags & libc::O_ACCMODE {
+        libc::O_RDONLY => true,
+        libc::O_RDWR => !is_for_writing && caller::is_visible(thread),
+        _ => false,
+    }
 }
 
 impl Growth {
     pub fn start(client: Client, files: Arc<Files>) -> std::io::Result<Arc<Self>> {
-        let growth = Arc::new(Self { client, files, raising: Mutex::default() });
-        let weak: Weak<Self> = Arc::downgrade(&growth);
+        let growth = Arc::new(Self { client, files, raising: RwLock::default() });
+        let (told, weak): (Weak<Self>, _) = (Arc::downgrade(&growth), Arc::downgrade(&growth));
+        growth.client.on_new_size(move |inode| told.upgrade().iter().for_each(|it| it.catch_up(inode)));
         let repeat = move || {
-            while weak.upgrade().inspect(|growth| growth.follow_open_files()).is_some() {
+            while weak.upgrade().inspect(|growth| growth.poll_open_files()).is_some() {
                 std::thread::sleep(INTERVAL);
             }
         };
         std::thread::Builder::new().name("growth".into()).spawn(repeat).map(|_| growth)
     }
 
+    /// Follows the file through this handle from now on. A failure is made good by the next poll.
+    pub fn follow(&self, inode: InodeId, handle: Handle) {
+        if self.client.follow_size(handle).is_ok_and(|has_begun| has_begun) {
+            self.catch_up(inode);
+        }
+    }
+
+    /// Raises the remembered size to include every write that has returned.
+    pub fn catch_up(&self, inode: InodeId) {
+        self.raise(inode, Client::getattr);
+    }
+
     /// A file that is open for writing is left out unless it is mapped, so that writers do not poll meta.
-    fn follow_open_files(&self) {
+    fn poll_open_files(&self) {
         let mut is_writable = BTreeMap::<InodeId, bool>::new();
         for (_, inode, options) in self.client.open_handles() {
             *is_writable.entry(inode).or_default() |= options.write;
         }
         for (inode, is_writable) in is_writable {
-            if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
-                self.follow(inode, Client::published_attributes);
+            if self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed) {
+                self.catch_up(inode);
+            } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
+                self.raise(inode, Client::published_attributes);
             }
         }
     }
 
     /// Raises the remembered size to what `getattr` gives.
-    pub fn follow(&self, inode: InodeId, getattr: fn(&Client, InodeId) -> catena_client::Result<Attributes>) {
-        let fetch = || getattr(&self.client, inode).errno();
-        if self.files.nodes_shorter_than(inode, u64::MAX).is_empty() {
+    fn raise(&self, inode: InodeId, getattr: fn(&Client, InodeId) -> catena_client::Result<Attributes>) {
+        if self.files.nodes_to_raise(inode, u64::MAX).is_empty() || self.client.is_immutable(inode) {
             return;
         }
         let Ok(found) = getattr(&self.client, inode) else { return };
-        for node in self.files.nodes_shorter_than(inode, found.size) {
-            let _raising = self.raising.lock();
-            let _ = self.files.raise_to_true_size(node, fetch);
+        for node in self.files.nodes_to_raise(inode, found.size) {
+            let _raising = self.raising.read();
+            let _ = self.files.raise_for_other_host(node, || getattr(&self.client, inode).errno());
         }
     }
 }

@@ -165,7 +165,11 @@ impl Adapter {
         if let Some(file) = forces_update_of(node, &request)? {
             let thread = request.header.pid;
             let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
-            return self.files.resize(file, || self.files.force_update(file, thread, serve)).map(|()| None);
+            let outcome = self.files.resize(file, || self.files.force_update(file, thread, serve));
+            if self.files.take_overtaken_update(file) {
+                self.growth.catch_up(self.nodes.inode(file));
+            }
+            return outcome.map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {

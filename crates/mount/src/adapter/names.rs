@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::data::opened;
+use super::growth::follows_from_open;
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -172,7 +173,7 @@ impl Adapter {
         let (dentry, options) = (self.nodes.dentry(parent, name), OpenOptions::from_flags(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
         let fetched_after = Instant::now();
-        let (attributes, open) = loop {
+        let (mut attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
@@ -184,6 +185,12 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
+        if follows_from_open(request.flags, header.pid, attributes.size == 0)
+            && self.client.follow_size(Handle(open.handle)).is_ok()
+            && let Ok(size) = self.client.size(attributes.inode)
+        {
+            attributes.size = size;
+        }
         Ok([self.reply_with_entry(header, &dentry, attributes, fetched_after), encode(open)].concat())
     }
 

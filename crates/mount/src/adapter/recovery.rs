@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use catena_client::{Client, Handle, InodeId};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLockWriteGuard};
 
 use super::Adapter;
 use crate::fuse::Device;
@@ -35,7 +35,7 @@ const MAX_RAISE_WAIT: Duration = Duration::from_secs(2);
 /// and the adapter may then serve again.
 pub struct HandedOver<'adapter> {
     _records: Vec<Saved>,
-    _raising: MutexGuard<'adapter, ()>,
+    _raising: RwLockWriteGuard<'adapter, ()>,
 }
 
 impl Adapter {
@@ -47,7 +47,7 @@ impl Adapter {
     /// Saves the state that a crash would lose. No request may be in progress.
     pub fn hand_over(&self) -> anyhow::Result<HandedOver<'_>> {
         let _raising =
-            self.growth.raising.try_lock_for(MAX_RAISE_WAIT).context("a file's size is being fetched")?;
+            self.growth.raising.try_write_for(MAX_RAISE_WAIT).context("a file's size is being fetched")?;
         self.records.check_complete()?;
         self.files.hand_over();
         let mut records = self.baselines.hand_over()?;

@@ -97,6 +97,11 @@ pub fn is_blocked(thread: u32) -> bool {
     ThreadState::of(&directory(thread)) == ThreadState::Blocked
 }
 
+/// Whether this process may inspect a thread that is waiting for its request.
+pub fn is_visible(thread: u32) -> bool {
+    read(thread, "syscall").is_ok()
+}
+
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that never gets the processor is given up on.
 pub fn await_progress(thread: u32) {

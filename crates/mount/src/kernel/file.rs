@@ -44,6 +44,9 @@ pub struct KernelFile {
     pub forcing_thread: Option<u32>,
     #[serde(skip)]
     pub forced_at: Option<Instant>,
+    /// The size was raised while a forced update was in progress, whose reply may lower it again.
+    #[serde(skip)]
+    pub is_update_overtaken: bool,
     pub access: Access,
     #[serde(skip)]
     pub written_at: Option<Instant>,
@@ -59,11 +62,14 @@ impl KernelFile {
         Self { min_size, sizes: Sizes::only(min_size), access, ..Self::default() }
     }
 
+    pub fn is_being_forced(&self) -> bool {
+        self.forced_updates_begun > self.forced_updates_answered
+    }
+
     /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
     /// alone may explain a difference.
     pub fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
-        let raced =
-            self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(fetched_after);
+        let raced = self.is_being_forced() || self.forced_at >= Some(fetched_after);
         if !raced {
             self.access.record_unlocked_reply(attributes);
         }

@@ -15,7 +15,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_client::{Attributes, InodeId, Interrupt, WriteKind};
 use parking_lot::{Condvar, Mutex};
@@ -31,6 +31,10 @@ use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, until_blocked, with_deadline};
+
+/// How long another host's call waits for a request that is being served here, which may be a truncate that waits for
+/// that host.
+const MAX_WAIT_FOR_REPLY: Duration = Duration::from_millis(20);
 
 /// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
@@ -344,23 +348,58 @@ impl Files {
         if self.may_be_shorter_than(node, size) {
             // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
             self.device.drop_attributes(node);
-            self.raise_to_true_size(node, fetch)?;
+            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), fetch)?;
         }
         Ok(())
     }
 
     /// As [`Self::getattr`], outside a `GETATTR`.
-    pub fn raise_to_true_size(&self, node: u64, fetch: impl FnOnce() -> Result<Attributes>) -> Result<()> {
+    fn raise_to_true_size(
+        &self,
+        node: u64,
+        before: Option<KernelFile>,
+        fetch: impl FnOnce() -> Result<Attributes>,
+    ) -> Result<()> {
         // The kernel sets the size, and then waits for the last page, which may be one that the caller is reading.
         let device = self.device.clone();
-        self.fetch_and_raise(node, 0, fetch, |size| until_blocked(move || device.raise_size(node, size)))
-            .map(drop)
+        let raise = |size| until_blocked(move || device.raise_size(node, size));
+        self.fetch_and_raise(node, 0, before, fetch, raise).map(drop)
     }
 
-    /// The nodes of a regular file whose remembered size may be below `size`.
-    pub fn nodes_shorter_than(&self, inode: InodeId, size: u64) -> Vec<u64> {
+    /// Raises the size while another host may be waiting. If a forced update is slow, its older size can undo this, and
+    /// [`Self::take_overtaken_update`] says so afterwards.
+    pub fn raise_for_other_host(&self, node: u64, fetch: impl FnOnce() -> Result<Attributes>) -> Result<()> {
+        // The kernel may have yet to act on the reply that gives it the node.
+        let deadline = Instant::now() + MAX_WAIT_FOR_REPLY;
+        while !self.device.has_node(node) {
+            if Instant::now() > deadline {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.after_forced_update(node, MAX_WAIT_FOR_REPLY);
+        let before = self.table.lock().get_mut(&node).map(|file| {
+            file.narrow(|file| file.is_update_overtaken |= file.is_being_forced());
+            file.state().clone()
+        });
+        self.raise_to_true_size(node, before, fetch)
+    }
+
+    /// Call after a forced update has been answered. If this returns true, the size must be raised again.
+    pub fn take_overtaken_update(&self, node: u64) -> bool {
+        let take = |file: &mut KernelFile| {
+            let is_overtaken = file.is_update_overtaken;
+            file.is_update_overtaken &= file.is_being_forced();
+            is_overtaken
+        };
+        self.table.lock().get_mut(&node).is_some_and(|file| file.narrow(take))
+    }
+
+    /// The nodes whose remembered size may be below `size`, now or after a forced update that is in progress.
+    pub fn nodes_to_raise(&self, inode: InodeId, size: u64) -> Vec<u64> {
         let (table, mut nodes) = (self.table.lock(), self.nodes.all(inode));
-        nodes.retain(|node| table.get(node).is_some_and(|file| file.state().min_size < size));
+        let is_wanted = |file: &KernelFile| file.min_size < size || file.is_being_forced();
+        nodes.retain(|node| table.get(node).is_some_and(|file| is_wanted(file.state())));
         nodes
     }
 
@@ -500,17 +539,19 @@ impl Files {
         thread: u32,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Attributes> {
-        self.fetch_and_raise(node, thread, fetch, |size| self.device.raise_size(node, size))
+        let before = self.after_forced_update(node, Duration::MAX);
+        self.fetch_and_raise(node, thread, before, fetch, |size| self.device.raise_size(node, size))
     }
 
     fn fetch_and_raise(
         &self,
         node: u64,
         thread: u32,
+        before: Option<KernelFile>,
         fetch: impl FnOnce() -> Result<Attributes>,
         raise_size: impl FnOnce(u64),
     ) -> Result<Attributes> {
-        let Some(before) = self.after_forced_update(node) else { return fetch() };
+        let Some(before) = before else { return fetch() };
         let fetched_after = Instant::now();
         let attributes = fetch()?;
         let size = attributes.size;
@@ -546,12 +587,13 @@ impl Files {
 
     /// Waits for the forced updates that are in progress, whose sizes may be long out of date, and returns the node's
     /// state. Later ones fetch a newer size, so they are not waited for.
-    fn after_forced_update(&self, node: u64) -> Option<KernelFile> {
+    fn after_forced_update(&self, node: u64, max_wait: Duration) -> Option<KernelFile> {
         let mut table = self.table.lock();
         let begun = table.get(&node)?.state().forced_updates_begun;
-        self.update_forced.wait_while(&mut table, |table| {
+        let is_unanswered = |table: &mut HashMap<u64, Box<SavedFile>>| {
             table.get(&node).is_some_and(|it| it.state().forced_updates_answered < begun)
-        });
+        };
+        self.update_forced.wait_while_for(&mut table, is_unanswered, max_wait);
         table.get(&node).map(|file| file.state().clone())
     }
 

@@ -142,6 +142,10 @@ pub struct InodeInfo {
     /// Identifies the latest dropped writes that a sync has reported. The names lease covers it.
     #[serde(default)]
     pub reported_loss: Serial,
+    /// Another client may follow the file's size, so a change to it needs an [`AnnounceSize`](super::Operation::AnnounceSize).
+    /// False holds until a [`Notice::QuerySize`] with a higher serial, or until the session expires.
+    #[serde(default)]
+    pub is_followed: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -177,6 +181,14 @@ pub enum Notice {
         /// Orders this notice among the volume's grants and notices.
         serial: Serial,
     },
+    /// Another client has changed the size of a file that this one follows. Raise the kernel's size, and then answer
+    /// with `ConfirmSize`.
+    SizeChanged {
+        /// The inode concerned.
+        inode: InodeId,
+        /// Orders this notice among the volume's grants and notices.
+        serial: Serial,
+    },
 }
 
 impl Notice {
@@ -186,6 +198,7 @@ impl Notice {
             Self::Recall(recall) => recall.serial,
             Self::QuerySize { serial, .. }
             | Self::QueryLocks { serial, .. }
+            | Self::SizeChanged { serial, .. }
             | Self::RecallRange { serial, .. } => *serial,
         }
     }
@@ -226,6 +239,9 @@ pub struct Release {
     pub forget: bool,
     /// A write under the mode failed, and may still land. Meta fences the file.
     pub abandon: bool,
+    /// The client follows the file's size. False changes nothing.
+    #[serde(default)]
+    pub follows: bool,
 }
 
 /// One hold, as a client presents it in a `Join` in order to keep it.
@@ -245,4 +261,7 @@ pub struct Claim {
     /// As in [`SetAppender`](super::Operation::SetAppender).
     #[serde(default)]
     pub is_appender: bool,
+    /// The client follows the file's size.
+    #[serde(default)]
+    pub follows: bool,
 }

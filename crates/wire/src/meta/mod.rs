@@ -755,6 +755,27 @@ pub enum Operation {
         /// False once the last such descriptor has been closed.
         is_appender: bool,
     },
+    /// Has the caller told of every later change to the file's size, with a [`Notice::SizeChanged`]. Answered with
+    /// [`Reply::InodeInfo`].
+    FollowSize {
+        /// The file that the caller has open.
+        inode: InodeId,
+    },
+    /// Waits until the other clients that follow the file have raised their kernels' sizes. Answered with
+    /// [`Reply::InodeInfo`].
+    AnnounceSize {
+        /// The file whose size the caller has changed.
+        inode: InodeId,
+    },
+    /// Answers a [`Notice::SizeChanged`].
+    ConfirmSize {
+        /// The inode that the operation applies to.
+        inode: InodeId,
+        /// The serial of the notice.
+        query: Serial,
+        /// The client still follows the file.
+        follows: bool,
+    },
 }
 
 impl Operation {

@@ -184,6 +184,7 @@ impl Session {
             mode: true,
             forget: true,
             abandon: false,
+            follows: false,
         };
         let call = Call { releases: nodes.iter().map(release).collect(), ..self.call(Operation::Release) };
         runtime().block_on(deliver(self.caller.clone(), call)).map(drop)

@@ -95,6 +95,7 @@ impl Volume {
             lost: pairs(view.record.lost()),
             has_dropped_writes: false,
             reported_loss: Default::default(),
+            is_followed: false,
             unsynced: Default::default(),
         })
     }

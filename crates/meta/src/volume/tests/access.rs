@@ -96,7 +96,15 @@ fn one_that_answers_is_renewed_for_ever() {
     rig.call_as_guest(joined, acquire(inode, Want::Read)).unwrap();
     let ticket = rig.send(B, acquire(inode, Want::Own));
     let serial = Serial(u64::MAX);
-    let releases = vec![Release { inode, serial, names: false, mode: true, forget: false, abandon: false }];
+    let releases = vec![Release {
+        inode,
+        serial,
+        names: false,
+        mode: true,
+        forget: false,
+        abandon: false,
+        follows: false,
+    }];
     let call = Call {
         client: A,
         join_serial: joined,
@@ -158,6 +166,7 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
         mode: LeaseMode::Cached,
         locked: false,
         is_appender: false,
+        follows: false,
     };
     let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
     rig.call(B, acquire(inode, Want::Own)).unwrap();
@@ -184,7 +193,15 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
             join_serial,
             sequence: 2,
             oldest_in_flight: 0,
-            releases: vec![Release { inode, serial, names: true, mode: true, forget: false, abandon: false }],
+            releases: vec![Release {
+                inode,
+                serial,
+                names: true,
+                mode: true,
+                forget: false,
+                abandon: false,
+                follows: false,
+            }],
             operation: Operation::Release,
             withdraw: false,
         }));

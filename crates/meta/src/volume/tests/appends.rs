@@ -195,7 +195,15 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
     for writer in [A, B] {
         rig.rejoin(
             writer,
-            vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false, is_appender: false }],
+            vec![Claim {
+                inode,
+                serial: Serial(0),
+                names: false,
+                mode,
+                locked: false,
+                is_appender: false,
+                follows: false,
+            }],
         );
     }
     rig.rejoin(C, vec![]);

@@ -42,7 +42,15 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     assert_eq!(rig.volume.load().expired_sessions as usize, MAX_EXPIRED_STATELESS + 2);
     // The writer was silent for longest, and still has its file.
     let InodeInfo { inode, serial, .. } = owned;
-    let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false, is_appender: false };
+    let claim = Claim {
+        inode,
+        serial,
+        names: false,
+        mode: mode(&owned),
+        locked: false,
+        is_appender: false,
+        follows: false,
+    };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
 }
 
@@ -90,6 +98,7 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
             mode: LeaseMode::None,
             locked: false,
             is_appender: false,
+            follows: false,
         }
     }));
     let may_claim = |rig: &mut Rig, file, client| {

@@ -41,6 +41,7 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
                     mode,
                     locked: false,
                     is_appender: false,
+                    follows: false,
                 }],
             );
             rig.rejoin(C, vec![]);
@@ -66,7 +67,15 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         rig.pass(Duration::from_secs(1));
     }
     let mode = LeaseMode::SharedWrite(epoch);
-    let claim = Claim { inode, serial: Serial(0), names: false, mode, locked: false, is_appender: false };
+    let claim = Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode,
+        locked: false,
+        is_appender: false,
+        follows: false,
+    };
     assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);
 }
 

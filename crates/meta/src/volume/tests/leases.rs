@@ -46,7 +46,10 @@ fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
     let inode = rig.make_written("file", 10);
     let serial = rig.info(B, acquire(inode, Want::Read)).serial;
     rig.info(B, acquire(inode, Want::Read));
-    rig.release(B, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+    rig.release(
+        B,
+        Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+    );
     rig.call(A, truncate(inode, 0)).unwrap();
     assert_eq!(rig.notices(B).len(), 1);
 }
@@ -108,6 +111,7 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
             mode: mode(&owned),
             locked: false,
             is_appender: false,
+            follows: false,
         }],
     );
     assert!(joined.expired && joined.lost.is_empty());
@@ -138,7 +142,15 @@ fn a_session_that_never_returns_ends() {
     rig.peer(A).behaviour = Behaviour::Manual;
     rig.release(
         A,
-        Release { inode, serial: Serial(u64::MAX), names: true, mode: true, forget: false, abandon: false },
+        Release {
+            inode,
+            serial: Serial(u64::MAX),
+            names: true,
+            mode: true,
+            forget: false,
+            abandon: false,
+            follows: false,
+        },
     );
     rig.call(B, unlink("file")).unwrap();
     rig.peer(A).behaviour = Behaviour::Silent;
@@ -167,7 +179,15 @@ fn a_contended_file_becomes_shared_and_is_unshared_later() {
 
     rig.release(
         A,
-        Release { inode, serial: shared.serial, names: false, mode: true, forget: false, abandon: false },
+        Release {
+            inode,
+            serial: shared.serial,
+            names: false,
+            mode: true,
+            forget: false,
+            abandon: false,
+            follows: false,
+        },
     );
     rig.pass(CONFLICT_WINDOW + SECOND);
     assert_eq!(mode(&rig.info(C, acquire(inode, Want::Read))), LeaseMode::Cached);
@@ -196,7 +216,15 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
     assert!(opened.attributes.links == 0 && rig.garbage().is_empty());
     rig.release(
         B,
-        Release { inode, serial: opened.serial, names: true, mode: true, forget: true, abandon: false },
+        Release {
+            inode,
+            serial: opened.serial,
+            names: true,
+            mode: true,
+            forget: true,
+            abandon: false,
+            follows: false,
+        },
     );
     rig.pass(2 * SECOND);
     assert_eq!((rig.garbage(), rig.call(B, acquire(inode, Want::Read))), (vec![0, 1], Err(Error::Stale)));
@@ -241,7 +269,8 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
                 names: false,
                 mode: LeaseMode::None,
                 locked: true,
-                is_appender: false
+                is_appender: false,
+                follows: false
             }]
         )
         .lost,

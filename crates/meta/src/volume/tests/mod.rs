@@ -4,6 +4,7 @@ mod access;
 mod appends;
 mod capacity;
 mod direct_appends;
+mod followers;
 mod frozen_chunks;
 mod late_changes;
 mod leases;
@@ -308,10 +309,10 @@ impl Rig {
             Notice::Recall(Recall { inode, serial, names, mode, unlinked }) => {
                 self.release(
                     client,
-                    Release { inode, serial, names, mode, forget: unlinked, abandon: false },
+                    Release { inode, serial, names, mode, forget: unlinked, abandon: false, follows: false },
                 );
             }
-            Notice::RecallRange { .. } | Notice::QueryLocks { .. } => {}
+            Notice::RecallRange { .. } | Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {}
             Notice::QuerySize { inode, serial } => {
                 self.send(client, Operation::ReportSize { inode, query: serial, size_and_time: None });
             }

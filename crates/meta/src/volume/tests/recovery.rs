@@ -81,7 +81,8 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
                 names: true,
                 mode: LeaseMode::Cached,
                 locked: false,
-                is_appender: false
+                is_appender: false,
+                follows: false
             }]
         )
         .expired
@@ -138,7 +139,8 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
                 names: false,
                 mode: LeaseMode::Cached,
                 locked: false,
-                is_appender: false
+                is_appender: false,
+                follows: false
             }]
         )
         .lost
@@ -157,7 +159,10 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
     while rig.answer(unlinking).is_none() {
         for notice in rig.notices(B) {
             let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice else { continue };
-            rig.release(B, Release { inode, serial, names, mode, forget: false, abandon: false });
+            rig.release(
+                B,
+                Release { inode, serial, names, mode, forget: false, abandon: false, follows: false },
+            );
         }
     }
     for _ in 0..failovers {
@@ -165,7 +170,18 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
         [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
         rig.pass(2 * LEASE_EXPIRES_AFTER);
     }
-    (rig, Claim { inode, serial, names: false, mode: LeaseMode::None, locked: false, is_appender: false })
+    (
+        rig,
+        Claim {
+            inode,
+            serial,
+            names: false,
+            mode: LeaseMode::None,
+            locked: false,
+            is_appender: false,
+            follows: false,
+        },
+    )
 }
 
 #[test]
@@ -273,9 +289,13 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             mode: mode(&owned),
             locked: false,
             is_appender: false,
+            follows: false,
         }],
     );
-    rig.release(A, Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false });
+    rig.release(
+        A,
+        Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false, follows: false },
+    );
     rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
 }
 
@@ -309,6 +329,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         mode: LeaseMode::Cached,
         locked: false,
         is_appender: false,
+        follows: false,
     }];
     rig.post(Request::Join(Join {
         client: C,
@@ -342,6 +363,7 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
             mode: LeaseMode::Cached,
             locked: false,
             is_appender: false,
+            follows: false,
         }],
     );
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));

@@ -41,7 +41,10 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
                 }
                 other => panic!("{other:?}"),
             };
-        rig.release(A, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+        rig.release(
+            A,
+            Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+        );
     }
     rig.settle();
     rig.replies.clear();

@@ -77,7 +77,10 @@ fn rig_that_stores_sync_states() -> Rig {
 
 fn give_lease_back(rig: &mut Rig, client: ClientId, inode: InodeId) {
     let serial = Serial(u64::MAX);
-    rig.release(client, Release { inode, serial, names: false, mode: true, forget: false, abandon: false });
+    rig.release(
+        client,
+        Release { inode, serial, names: false, mode: true, forget: false, abandon: false, follows: false },
+    );
     rig.settle();
 }
 
@@ -202,6 +205,7 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         mode: LeaseMode::None,
         locked: false,
         is_appender: true,
+        follows: false,
     };
     rig.rejoin(B, vec![claim]);
     rig.rejoin(C, vec![]);

@@ -27,7 +27,15 @@ fn first_join(client: ClientId, predecessors: &[ClientId]) -> Request {
 }
 
 fn open(inode: InodeId, locked: bool) -> Claim {
-    Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked, is_appender: false }
+    Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode: LeaseMode::None,
+        locked,
+        is_appender: false,
+        follows: false,
+    }
 }
 
 fn lock(inode: InodeId) -> Operation {
@@ -57,7 +65,15 @@ impl Rig {
             let serial = Serial(u64::MAX);
             self.release(
                 A,
-                Release { inode, serial, names: true, mode: true, forget: false, abandon: false },
+                Release {
+                    inode,
+                    serial,
+                    names: true,
+                    mode: true,
+                    forget: false,
+                    abandon: false,
+                    follows: false,
+                },
             );
             self.peer(A).behaviour = Behaviour::Manual;
             self.call(B, unlink(name)).unwrap();

@@ -52,7 +52,8 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
                 names: false,
                 mode: mode(&owned),
                 locked: false,
-                is_appender: false
+                is_appender: false,
+                follows: false
             }]
         )
         .lost,
@@ -298,7 +299,10 @@ fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
     // The writers leave while a chunk is being made for them, so only that job keeps the write epoch going.
     for client in [A, B, C] {
         let serial = Serial(u64::MAX);
-        rig.release(client, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+        rig.release(
+            client,
+            Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+        );
     }
     rig.settle();
     rig.fail_over();

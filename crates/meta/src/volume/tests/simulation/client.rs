@@ -467,7 +467,7 @@ impl Client {
             (known.mode, known.cached, known.recalled) = (LeaseMode::None, None, false);
             self.ranges.lose(inode);
         }
-        let release = Release { inode, serial: known.seen, names, mode, forget, abandon };
+        let release = Release { inode, serial: known.seen, names, mode, forget, abandon, follows: false };
         self.call(vec![release], Operation::Release);
     }
 
@@ -511,6 +511,7 @@ impl Client {
                 mode: known.mode,
                 locked: false,
                 is_appender: false,
+                follows: false,
             })
         };
         let listed = |kept: &PendingAppend| {
@@ -602,7 +603,9 @@ impl Client {
             Notice::QuerySize { inode, serial } => {
                 self.call(vec![], Operation::ReportSize { inode, query: serial, size_and_time: None })
             }
-            Notice::QueryLocks { .. } => unreachable!("no simulated client is a mount"),
+            Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {
+                unreachable!("no simulated client is a mount")
+            }
             Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),
             Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
                 let release = self.root.recalled(serial);

@@ -54,7 +54,15 @@ impl Directory {
     }
 
     fn release(&self) -> Release {
-        Release { inode: ROOT, serial: self.seen, names: true, mode: true, forget: false, abandon: false }
+        Release {
+            inode: ROOT,
+            serial: self.seen,
+            names: true,
+            mode: true,
+            forget: false,
+            abandon: false,
+            follows: false,
+        }
     }
 
     pub fn answered(&mut self, call: &Call, response: &Response, floor: Option<Serial>) {

@@ -170,8 +170,15 @@ fn a_deletion_recalls_the_snapshots_name_even_across_a_failover() {
     let inode = rig.root_of(ROOT, "s");
     let serial = rig.info(B, acquire(inode, Want::Name)).serial;
     rig.fail_over();
-    let claim =
-        Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false, is_appender: false };
+    let claim = Claim {
+        inode,
+        serial,
+        names: true,
+        mode: LeaseMode::Cached,
+        locked: false,
+        is_appender: false,
+        follows: false,
+    };
     assert_eq!(rig.rejoin(B, vec![claim]).lost, []);
     [A, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
     rig.peer(B).behaviour = Behaviour::Manual;

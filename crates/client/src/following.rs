@@ -1,0 +1,147 @@
+//! Keeps the size that a kernel remembers from falling behind other hosts' writes.
+//!
+//! The kernel ends some reads at that size without a request. So a mount *follows* the files that it may read that way,
+//! and **a call that changes the size of a file returns only once every follower has raised its kernel's size.**
+//!
+//! A client with a cached or owned lease follows at no cost, since nobody else can write. It tells meta when it gives
+//! that lease up. A writer likewise pays nothing until meta says that another client follows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::InodeId;
+use catena_wire::meta::{InodeInfo, Operation, Serial};
+
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::{Client, Handle, Result};
+
+/// How often a successor that has been told of a size looks for its mount's callback.
+const CALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// This client's part in following one file's size, as a follower and as a writer.
+#[derive(Default)]
+pub(crate) struct Following {
+    /// The open handles that follow.
+    pub handles: u32,
+    /// Meta has answered a request to follow, and `lapses` has not changed since the request.
+    is_confirmed: bool,
+    lapses: u64,
+    /// Another client may follow. No information older than `queried` says otherwise.
+    is_followed: bool,
+    queried: Serial,
+    /// A lease generation, and a size that the followers have been given during it.
+    announced: (u64, u64),
+}
+
+impl Following {
+    pub fn adopt(&mut self, info: &InodeInfo) {
+        self.is_followed = info.is_followed || info.serial < self.queried;
+    }
+
+    /// Meta queries each writer for the sake of a new follower.
+    pub fn record_query(&mut self, serial: Serial) {
+        (self.is_followed, self.queried) = (true, self.queried.max(serial));
+    }
+
+    pub fn record_closed(&mut self) {
+        self.handles -= 1;
+        if self.handles == 0 {
+            self.lapse();
+        }
+    }
+
+    /// Meta neither tells an expired session of sizes, nor queries it.
+    pub fn record_expiry(&mut self) {
+        self.lapse();
+        self.is_followed = true;
+    }
+
+    fn lapse(&mut self) {
+        (self.is_confirmed, self.lapses) = (false, self.lapses + 1);
+    }
+}
+
+impl State {
+    /// Whether a write that ends at `end` may return only after an announcement. Being inside the file is not enough,
+    /// because the call that extended the file may not have made its own announcement yet.
+    pub fn must_announce(&self, end: u64) -> bool {
+        let (lease_generation, size) = self.following.announced;
+        self.following.is_followed && (lease_generation != self.lease_generation || end > size)
+    }
+}
+
+impl Client {
+    /// Has `raise_size` called, on a thread that holds no locks, when another client has changed the size of a file that
+    /// this one follows. That client's call waits for it. Only the first callback is kept.
+    pub fn on_new_size(&self, raise_size: impl Fn(InodeId) + Send + Sync + 'static) {
+        self.core.raise_size.get_or_init(|| Box::new(raise_size));
+    }
+
+    /// Follows the file's size until the handle is released. Returns true if the handle has only now begun, so
+    /// that the caller must fetch the size. Call [`Self::on_new_size`] first.
+    pub fn follow_size(&self, handle: Handle) -> Result<bool> {
+        let file = self.core.handles.get(handle)?;
+        if file.is_follower() {
+            return Ok(false);
+        }
+        let state = &mut file.inode.state.lock();
+        if !self.core.handles.record_follower(&file) {
+            return Ok(false);
+        }
+        state.following.handles += 1;
+        self.core.confirm_following(&file.inode, state).map(|_| true)
+    }
+
+    /// Follows the file again if this client should, and meta may not know: the session has expired, or was a
+    /// predecessor's. If this returns true, changes may have been missed.
+    pub fn resume_following(&self, inode: InodeId) -> Result<bool> {
+        let Some(inode) = self.core.inodes.get(inode) else { return Ok(false) };
+        self.core.confirm_following(&inode, &mut inode.state.lock())
+    }
+}
+
+impl Core {
+    /// Returns whether meta was asked.
+    fn confirm_following(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
+        let has_no_other_writer =
+            state.knows_contents() && !state.is_mode_ending() && inode.session.is_valid();
+        let Following { handles, is_confirmed, lapses, .. } = state.following;
+        if handles == 0 || is_confirmed || has_no_other_writer || state.is_immutable {
+            return Ok(false);
+        }
+        match self.ask_for_info(inode, state, Operation::FollowSize { inode: inode.id }, None) {
+            Err(error) if !error.is_unsupported() => return Err(error),
+            _ => state.following.is_confirmed |= state.following.lapses == lapses,
+        }
+        Ok(true)
+    }
+
+    /// Call after a change that makes the file at least `end` bytes long. `None` is for a change to any size.
+    ///
+    /// The change has been made, so a failure here is not the call's. It means that the caller is being killed, or that
+    /// this client is stopping.
+    pub fn announce_size(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
+        if !state.must_announce(end.unwrap_or(u64::MAX)) {
+            return;
+        }
+        let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));
+        match self.ask_for_info(inode, state, Operation::AnnounceSize { inode: inode.id }, None) {
+            Ok(_) => state.following.announced = state.following.announced.max(announced),
+            Err(error) if error.is_unsupported() => state.following.is_followed = false,
+            Err(error) => tracing::debug!(inode = %inode.id, "a new size was not announced: {error}"),
+        }
+    }
+
+    pub fn answer_size_notice(&self, inode: &Inode, query: Serial) {
+        let follows = || inode.state.lock().following.handles > 0;
+        while follows() && inode.session.check_alive().is_ok() {
+            if let Some(raise_size) = self.raise_size.get() {
+                raise_size(inode.id);
+                break;
+            }
+            std::thread::sleep(CALLBACK_POLL_INTERVAL);
+        }
+        let _ = inode.session.call(Operation::ConfirmSize { inode: inode.id, query, follows: follows() });
+    }
+}

@@ -1,0 +1,188 @@
+//! The clients that *follow* a file's size, because their kernel ends some reads at the size that it remembers.
+//!
+//! A client that has changed the size of a followed file *announces* that before its call returns. Meta tells the
+//! followers in a *round*, and answers once each has raised its kernel's size or has expired. One round serves all the
+//! announcements that came before it.
+//!
+//! Invariants:
+//! - A writer skips its announcements only after an inode's information has said that no other client follows.
+//! - A client counts as a follower only once every other writer has answered a query, which ends that permission. A
+//!   client that gives up a cached or owned lease need not wait, because there are no other writers.
+//!
+//! Nothing here is stored. Followers say so in their claims.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{ClientId, InodeId};
+use catena_wire::meta::{Notice, Serial};
+
+use super::journal::Gate;
+use super::leases::Right;
+use super::waiters::Waiter;
+use super::{Attempt, AttemptError, Volume};
+
+/// One file's followers.
+#[derive(Debug, Default)]
+pub struct Followers {
+    /// Never empty. Each has the latest serial at the time when it last said that it follows.
+    clients: BTreeMap<ClientId, Serial>,
+    /// The writers that know that another client follows, and the queries that will tell the rest.
+    informed: BTreeSet<ClientId>,
+    queries: BTreeMap<ClientId, Serial>,
+    /// The latest round, the followers that have yet to answer it, and the last round that all have answered.
+    round: Round,
+    awaited: BTreeSet<ClientId>,
+    finished: Round,
+    /// The clients whose announcements have waited since the latest round began.
+    announcers: BTreeSet<ClientId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Round {
+    serial: Serial,
+    /// A lone announcer is not told of its own change.
+    skipped: Option<ClientId>,
+}
+
+impl Volume {
+    /// Whether `client` must announce its changes to the size.
+    pub(super) fn is_followed(&self, inode: InodeId, client: ClientId) -> bool {
+        self.may_have_unknown_followers(inode)
+            || self.followers.get(&inode).is_some_and(|it| it.clients.keys().any(|&other| other != client))
+    }
+
+    fn may_have_unknown_followers(&self, inode: InodeId) -> bool {
+        self.sessions.is_any_unreclaimed() && inode < self.first_own_inode
+    }
+
+    /// For a client that holds the inode.
+    pub(super) fn add_follower(&mut self, inode: InodeId, client: ClientId) {
+        self.followers.entry(inode).or_default().clients.insert(client, Serial(self.serial));
+    }
+
+    /// Succeeds once every later change to the size will be announced to `client`.
+    pub(super) fn follow(&mut self, inode: InodeId, client: ClientId) -> Attempt {
+        self.tree.file(inode)?;
+        self.edit_hold(inode, client, |_| ());
+        self.add_follower(inode, client);
+        let followers = &self.followers[&inode];
+        if followers.queries.is_empty() {
+            let writers = [Right::Owned, Right::SharedWrite].map(|it| self.leases.holders_of(inode, it));
+            let must_ask = |it: &ClientId| {
+                *it != client && !followers.informed.contains(it) && !self.tree.is_expired(*it)
+            };
+            for writer in Vec::from_iter(writers.into_iter().flatten().filter(must_ask)) {
+                let serial = self.next_serial();
+                self.followers.entry(inode).or_default().queries.insert(writer, serial);
+                self.notify(writer, Gate::default(), Notice::QuerySize { inode, serial });
+            }
+        }
+        if self.followers[&inode].queries.is_empty() { Ok(()) } else { Err(AttemptError::Wait(inode)) }
+    }
+
+    pub(super) fn record_informed(&mut self, inode: InodeId, writer: ClientId, query: Serial) {
+        if let Some(followers) = self.followers.get_mut(&inode)
+            && followers.queries.get(&writer) == Some(&query)
+        {
+            followers.queries.remove(&writer);
+            followers.informed.insert(writer);
+            if followers.queries.is_empty() {
+                self.waiters.wake(inode);
+            }
+        }
+    }
+
+    /// Succeeds once every other follower has answered a round that began after the call arrived.
+    pub(super) fn announce_size(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
+        let client = waiter.client;
+        if self.may_have_unknown_followers(inode) {
+            return Err(AttemptError::Wait(inode));
+        } else if !self.is_followed(inode, client) {
+            return Ok(());
+        }
+        let serial = self.next_serial();
+        let followers = self.followers.entry(inode).or_default();
+        if followers.awaited.is_empty() {
+            followers.finished = followers.round;
+        }
+        let finished = followers.finished;
+        if finished.serial > waiter.arrived && finished.skipped.is_none_or(|skipped| skipped == client) {
+            return Ok(());
+        }
+        followers.announcers.insert(client);
+        if followers.awaited.is_empty() {
+            let skipped = (std::mem::take(&mut followers.announcers).len() == 1).then_some(client);
+            followers.round = Round { serial, skipped };
+            let told = followers.clients.keys().copied().filter(|&it| Some(it) != skipped);
+            Vec::from_iter(told).into_iter().for_each(|it| self.tell_of_size(inode, it, serial));
+        }
+        Err(AttemptError::Wait(inode))
+    }
+
+    fn tell_of_size(&mut self, inode: InodeId, follower: ClientId, serial: Serial) {
+        let now = self.now.moment;
+        self.followers.entry(inode).or_default().awaited.insert(follower);
+        self.session(follower).size_notices.insert(inode, now);
+        self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial });
+    }
+
+    pub(super) fn confirm_size(&mut self, inode: InodeId, client: ClientId, query: Serial, follows: bool) {
+        let Some(followers) = self.followers.get(&inode).filter(|it| it.round.serial <= query) else {
+            return;
+        };
+        // The client may have opened the file again since it answered.
+        if !follows && followers.clients.get(&client).is_some_and(|&since| since < query) {
+            self.remove_follower(inode, client);
+        } else {
+            self.stop_awaiting_size(inode, client);
+        }
+    }
+
+    fn stop_awaiting_size(&mut self, inode: InodeId, client: ClientId) {
+        self.session(client).size_notices.remove(&inode);
+        if self
+            .followers
+            .get_mut(&inode)
+            .is_some_and(|it| it.awaited.remove(&client) && it.awaited.is_empty())
+        {
+            self.waiters.wake(inode);
+        }
+    }
+
+    fn remove_follower(&mut self, inode: InodeId, client: ClientId) {
+        self.stop_awaiting_size(inode, client);
+        let Some(followers) = self.followers.get_mut(&inode) else { return };
+        followers.clients.remove(&client);
+        let mut left = followers.clients.keys();
+        match (left.next(), left.next()) {
+            (None, _) => _ = self.followers.remove(&inode),
+            // It may now be told that nobody else follows.
+            (Some(last), None) => _ = (followers.informed.remove(last), followers.queries.remove(last)),
+            _ => {}
+        }
+    }
+
+    /// For a client whose hold ends, or whose session expires. It will answer no notice.
+    pub(super) fn drop_from_followers(&mut self, inode: InodeId, client: ClientId) {
+        let Some(followers) = self.followers.get_mut(&inode) else { return };
+        followers.informed.remove(&client);
+        if followers.queries.remove(&client).is_some() {
+            self.waiters.wake(inode);
+        }
+        self.remove_follower(inode, client);
+    }
+
+    /// The successor has the same kernel.
+    pub(super) fn move_following(&mut self, inode: InodeId, predecessor: ClientId, successor: ClientId) {
+        let Some(followers) = self.followers.get(&inode).filter(|it| it.clients.contains_key(&predecessor))
+        else {
+            return;
+        };
+        let is_awaited = followers.awaited.contains(&predecessor);
+        self.add_follower(inode, successor);
+        if is_awaited {
+            let serial = self.next_serial();
+            self.tell_of_size(inode, successor, serial);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Announcements of a new size, and the clients that follow it.
+
+use super::*;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
+
+/// A file that A owns and B follows. B leaves its notices to the test.
+fn followed_file(rig: &mut Rig) -> InodeInfo {
+    let owned = rig.make_owned(A, "file");
+    rig.info(B, Operation::FollowSize { inode: owned.inode });
+    rig.peer(B).behaviour = Behaviour::Manual;
+    owned
+}
+
+fn confirm(rig: &mut Rig, client: ClientId, follows: bool) {
+    let [Notice::SizeChanged { inode, serial }] = rig.notices(client)[..] else { panic!("not told once") };
+    rig.call(client, Operation::ConfirmSize { inode, query: serial, follows }).unwrap();
+}
+
+#[test]
+fn a_new_follower_waits_until_the_writer_knows_of_it() {
+    let mut rig = Rig::new();
+    let InodeInfo { inode, is_followed, .. } = rig.make_owned(A, "file");
+    assert!(!is_followed);
+    rig.peer(A).behaviour = Behaviour::Manual;
+    let following = rig.send(B, Operation::FollowSize { inode });
+    let [query] = rig.notices(A)[..] else { panic!("the writer is not queried once") };
+    assert!(rig.answer(following).is_none());
+    rig.answer_notice(A, query);
+    assert!(!info(rig.answer(following).unwrap()).is_followed);
+    assert!(rig.info(A, acquire(inode, Want::Name)).is_followed);
+    rig.info(C, Operation::FollowSize { inode });
+    assert_eq!(rig.notices(A), []);
+}
+
+#[test]
+fn an_announcement_waits_for_a_round_that_began_after_it() {
+    let mut rig = Rig::new();
+    let inode = followed_file(&mut rig).inode;
+    let [first, second, third] = [A, A, C].map(|it| rig.send(it, Operation::AnnounceSize { inode }));
+    assert!(rig.answer(first).is_none());
+    confirm(&mut rig, B, true);
+    assert!(info(rig.answer(first).unwrap()).is_followed);
+    assert!(rig.answer(second).is_none() && rig.answer(third).is_none());
+    confirm(&mut rig, B, false);
+    assert!([second, third].into_iter().all(|it| !info(rig.answer(it).unwrap()).is_followed));
+}
+
+#[test]
+fn a_follower_that_has_opened_the_file_again_outlasts_its_late_answer() {
+    let mut rig = Rig::new();
+    let inode = followed_file(&mut rig).inode;
+    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    rig.info(B, Operation::FollowSize { inode });
+    confirm(&mut rig, B, false);
+    assert!(info(rig.answer(announcement).unwrap()).is_followed);
+}
+
+#[test]
+fn a_silent_follower_is_waited_for_until_it_expires() {
+    let mut rig = Rig::new();
+    let inode = followed_file(&mut rig).inode;
+    rig.peer(B).behaviour = Behaviour::Silent;
+    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    assert!(rig.wait(announcement, LEASE_EXPIRES_AFTER / 2).is_none());
+    assert!(!info(rig.wait(announcement, LEASE_EXPIRES_AFTER).unwrap()).is_followed);
+}
+
+#[test]
+fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
+    let mut rig = Rig::new();
+    let owned = followed_file(&mut rig);
+    let (inode, serial) = (owned.inode, Serial(0));
+    let claim = |mode, follows| {
+        vec![Claim { inode, serial, names: false, mode, locked: false, is_appender: false, follows }]
+    };
+    rig.fail_over();
+    rig.rejoin(A, claim(mode(&owned), false));
+    rig.rejoin(C, vec![]);
+    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    rig.rejoin(B, claim(LeaseMode::None, true));
+    rig.peer(B).behaviour = Behaviour::Manual;
+    assert!(rig.answer(announcement).is_none());
+    confirm(&mut rig, B, true);
+    assert!(rig.answer(announcement).is_some());
+}
