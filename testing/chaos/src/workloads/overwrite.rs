@@ -107,6 +107,13 @@ fn was_interrupted(history: &History, call: &Call) -> bool {
         && history.mode(call).is_some_and(|mode| mode.mapped == Mapped::No)
 }
 
+/// Whether it is a store to a mapping whose host was lost before `msync` had succeeded. The host saw the store at once.
+fn is_unsynced_store(history: &History, write: &Call) -> bool {
+    !write.answered()
+        && history.mode(write).is_some_and(|mode| mode.mapped != Mapped::No)
+        && history.timeline.losses_during(write.host, history.opened(write), write.end).next().is_some()
+}
+
 fn view(read: &Call, edges: &BTreeSet<u64>) -> Result<View, Violation> {
     let Reply::Runs(runs) = &read.reply else { return Ok(View::new()) };
     if runs.iter().map(|run| run.length).sum::<u64>() != range(read).end - range(read).start {
@@ -151,6 +158,7 @@ fn check_cell(
     // A write that never left a host which was then lost may as well never have been made.
     let may_be_lost = |write: &Call| {
         history.may_be_lost(write)
+            || is_unsynced_store(history, write)
             || history.call(write.id).is_some_and(|call| was_interrupted(history, call))
     };
     let is_void = |stamp: &Stamp| {
@@ -184,6 +192,7 @@ fn stamp(call: &Call) -> Option<Stamp> {
 mod tests {
     use super::*;
     use crate::check::sketch::{Sketch, runs, write};
+    use crate::history::Flush;
 
     fn seeing(sketch: &Sketch, host: u16, seen: &[(Stamp, u64)]) -> Sketch {
         sketch.and(host, "file", Request::Read { offset: 0, length: 32 }, Reply::Runs(runs(seen)))
@@ -223,6 +232,24 @@ mod tests {
         assert!(loses(&sketch, 2).contains("stale"));
         assert!(loses(&sketch.then(|it| it.sync(file)), 0).contains("stale"));
         assert!(loses(&seeing(&sketch, 1, &[(2, 32)]), 0).contains("stale"));
+    }
+
+    #[test]
+    fn a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends() {
+        let verdict = |mapped, reply, witness, victim| {
+            let (mut sketch, _) = written_once();
+            let mode = Mode { mapped, flush: Flush::Always, ..plain(Access::Update) };
+            let file = sketch.call(0, "file", Request::Open(mode), Reply::Done).id;
+            sketch.through(file, write(0, 32, 2), reply).end += 30;
+            let sketch = seeing(&sketch, witness, &[(2, 32)]).then(|it| it.hit(victim));
+            seeing(&sketch, 1, &[(1, 32)]).verdict(check)
+        };
+        let failed = || Reply::Failed(libc::ECONNABORTED);
+        assert_eq!(verdict(Mapped::Kept, failed(), 0, 0), "");
+        assert!(verdict(Mapped::Kept, Reply::Done, 0, 0).contains("stale"));
+        assert!(verdict(Mapped::Kept, failed(), 1, 0).contains("stale"));
+        assert!(verdict(Mapped::Kept, failed(), 0, 2).contains("stale"));
+        assert!(verdict(Mapped::No, failed(), 0, 0).contains("stale"));
     }
 
     #[test]
