@@ -116,6 +116,8 @@ impl Cluster {
         assert_eq!(lanes.len(), 3);
         for (chunk, bytes) in chunks {
             for (lane, member) in lanes.iter_mut().zip(&chain.members) {
+                // Each of these thousands of reads goes to a drive, which other tests may be keeping busy.
+                lane.set_deadline(Instant::now() + TIMEOUT);
                 match read_replica(lane, route(&chain, *member), chunk) {
                     Ok(copy) => assert_eq!(copy, bytes, "chunk {chunk} on {member:?}"),
                     Err(_) => assert_eq!(self.copies(chunk), vec![Some(bytes.clone()); 3], "chunk {chunk}"),
