@@ -132,7 +132,7 @@ def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappen
     os.fstat(descriptor)
     record = {"append": b"1", "longer append": b"123"}.get(next_call, b"")
     if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, flags), OSError):
-        return  # Before Linux 6.9 the kernel refuses the flag.
+        pytest.skip("the kernel has no RWF_NOAPPEND")
 
     def submit():
         write = AsyncIo.write(descriptor, b"X", 0, flags)

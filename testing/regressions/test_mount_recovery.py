@@ -5,12 +5,16 @@ import re
 import resource
 import signal
 import socket
+import struct
 import time
+from ctypes import c_long
 from pathlib import Path
 
+import pytest
 from harness import (
     MIB,
     attempt,
+    checked,
     eventually,
     expect,
     in_thread,
@@ -20,11 +24,12 @@ from harness import (
     write_file,
 )
 
-PROCESS_MRELEASE = 448
+PROCESS_MADVISE, PROCESS_MRELEASE = 440, 448
+MADV_PAGEOUT = 21
 
 
-def test_reads_are_served_again_after_a_kill_for_memory(lab):
-    lab.up()
+def kill_while_reading(lab, kill):
+    """Calls `kill` with the serving process's ID and a descriptor for it, again and again."""
     write_file(lab.path(1, "file"), os.urandom(32 * MIB))
 
     def read_for_ever(offset):
@@ -36,13 +41,51 @@ def test_reads_are_served_again_after_a_kill_for_memory(lab):
     for kills in range(1, 31):
         time.sleep(0.4)
         old = lab.pid("mount-0")
-        # The OOM killer sends SIGKILL, and frees the victim's memory without waiting for it to exit.
-        process = os.pidfd_open(old)
-        signal.pidfd_send_signal(process, signal.SIGKILL)
-        libc.syscall(PROCESS_MRELEASE, process, 0)
+        kill(old, os.pidfd_open(old))
         wait_until(lambda old=old: lab.pid("mount-0") != old, "there is a new serving process")
         errors = [reader.outcome() for reader in readers if reader.has_ended()]
         expect(not errors, f"after {kills} kills, a read gives {errors}")
+
+
+def test_reads_are_served_again_after_a_kill_for_memory(lab):
+    def kill(_, process):
+        # The OOM killer sends SIGKILL, and frees the victim's memory without waiting for it to exit.
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        libc.syscall(PROCESS_MRELEASE, process, 0)
+
+    lab.up()
+    kill_while_reading(lab, kill)
+
+
+def swap_out_and_kill(pid, process):
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    shared = [[int(it, 16) for it in line.split()[0].split("-")] for line in lines if " rw-s " in line]
+    start, _ = max(shared, key=lambda addresses: addresses[1] - addresses[0])
+    # The kernel unmaps a page before it looks for swap, so this works on a host that has none.
+    signal.pidfd_send_signal(process, signal.SIGSTOP)
+    buffers = struct.pack("PN", start, 1024 * MIB)
+    checked(libc.syscall(PROCESS_MADVISE, process, buffers, c_long(1), MADV_PAGEOUT, 0))
+    signal.pidfd_send_signal(process, signal.SIGCONT)
+    time.sleep(0.0001)
+    signal.pidfd_send_signal(process, signal.SIGKILL)
+
+
+def test_reads_are_served_again_after_a_kill_while_the_host_swaps(lab):
+    (probe := lab.scratch / "probe").mkdir()
+    if lab.run("mount", "-t", "tmpfs", "-o", "noswap", "none", probe, check=False).status != 0:
+        pytest.skip("the kernel has no tmpfs that is never swapped out")
+    lab.run("umount", probe)
+    lab.up()
+    kill_while_reading(lab, swap_out_and_kill)
+
+
+@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
+def test_reads_are_served_again_after_a_kill_if_the_mounts_buffers_can_be_swapped_out(lab):
+    lab.up()
+    # With a limit on the size of files, a mount gets the same memory as it does without root.
+    lab.kill("mount-0")
+    lab.run("prlimit", f"--fsize={1 << 40}", lab.binary, "lab", "start", lab.directory, "mount-0")
+    kill_while_reading(lab, swap_out_and_kill)
 
 
 def test_the_mount_survives_a_crash_long_after_its_recovery_table_was_full(lab):

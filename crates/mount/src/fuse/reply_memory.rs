@@ -4,15 +4,22 @@
 //! successor cannot then serve it again. The OOM killer unmaps its victim's private memory without waiting for the
 //! victim's system calls to end, but leaves shared mappings alone. So every [`Buffer`] of a serving process lies in one
 //! shared mapping, and the parts of a reply that lie elsewhere are first copied to a buffer.
+//!
+//! Nor does the kernel bring a page back for a process that has been killed. So where the mount is allowed to, the mapping
+//! is of a file that is never swapped out.
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::ptr::{NonNull, null_mut, with_exposed_provenance_mut};
 use std::sync::OnceLock;
 
 use catena_types::{Buffer, BufferSource};
 use parking_lot::Mutex;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::fs::{Mode, OFlags, ftruncate, openat};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
+use rustix::process::{Resource, getrlimit};
 
 /// Only addresses. They are reused for buffers of the same size, so there must be enough for the peak of every size.
 const RESERVED_BYTES: usize = 8 << 40;
@@ -41,7 +48,10 @@ pub fn reserve() -> std::io::Result<()> {
         let length = RESERVED_BYTES + HUGE_PAGE_BYTES;
         let room = mmap_anonymous(null_mut(), length, ProtFlags::empty(), flags | MapFlags::PRIVATE)?;
         let aligned = room.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        mmap_anonymous(aligned, RESERVED_BYTES, access, flags | MapFlags::SHARED | MapFlags::FIXED)
+        let flags = flags | MapFlags::SHARED | MapFlags::FIXED;
+        unswappable_file()
+            .and_then(|file| mmap(aligned, RESERVED_BYTES, access, flags, file, 0))
+            .or_else(|_| mmap_anonymous(aligned, RESERVED_BYTES, access, flags))
             .inspect_err(|_| _ = munmap(room, length))?
             .expose_provenance()
     };
@@ -50,6 +60,23 @@ pub fn reserve() -> std::io::Result<()> {
         MAPPING.get_or_init(|| Mapping { addresses: start..start + RESERVED_BYTES, unused }),
     );
     Ok(())
+}
+
+/// A file in a tmpfs of its own, which is attached nowhere. It takes root and Linux 6.4. Locking the mapping instead would
+/// make the kernel refuse to free parts of it.
+fn unswappable_file() -> rustix::io::Result<OwnedFd> {
+    // Exceeding this limit would end the process.
+    if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < RESERVED_BYTES as u64) {
+        return Err(rustix::io::Errno::FBIG);
+    }
+    let tmpfs = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    mount::fsconfig_set_flag(&tmpfs, "noswap")?;
+    // No limit, where the default is half of the host's memory.
+    mount::fsconfig_set_string(&tmpfs, "size", "0")?;
+    mount::fsconfig_create(&tmpfs)?;
+    let root = mount::fsmount(&tmpfs, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+    let file = openat(root, ".", OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    ftruncate(&file, RESERVED_BYTES as u64).map(|()| file)
 }
 
 /// A copy to send in place of `part`, unless `part` is safe where it is.
