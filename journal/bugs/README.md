@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
-| [On two busy cores, an append can give `EINTR`, and `make test` fails](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
@@ -191,6 +190,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
+| [`make test` failed on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |

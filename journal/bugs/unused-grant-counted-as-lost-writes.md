@@ -14,3 +14,4 @@ so the request needs no commit, and only a later leader assumes the worst. A rec
 **Cost.** One more call to meta for the first write to a file, which therefore waits while meta is out of reach.
 
 **Test.** `an_owner_that_never_got_its_grant_has_lost_nothing` in `crates/meta/src/volume/tests/syncs.rs`, and `an_owner_that_left_no_write_unsynced_leaves_no_error` in `crates/catena/tests/files/syncs.rs`.
+For the crash, `test_a_file_that_was_created_and_not_written_reports_nothing_after_a_crash` in `testing/regressions/test_mount_recovery.py`.

@@ -8,12 +8,16 @@ directory gives `ESTALE` if the files are replaced twice during the call.
 **Cause.** FUSE hides what the caller meant, and the mount prefers an error that changes nothing to a guess.
 
 **Fix.** `ftruncate` now works after a quota has refused a write. After other failed writes the file's contents are in doubt, and the error stays.
+A caller that can be inspected is [no longer refused on a busy host](busy-host-refused-valid-writes.md), and its asynchronous `RWF_NOAPPEND` write no longer gives `EOPNOTSUPP`.
 
 The hidden caller's errors cannot be fixed in the mount. In `fs/fuse/file.c`, `fuse_write_flags` passes on only the descriptor's flags and the call's request for a
-sync. So `pwrite` at the remembered size and `RWF_APPEND` give identical requests, and so do `RWF_NOAPPEND` and `O_APPEND`. `fuse_do_truncate`, after a failed
+sync. So `pwrite` at the remembered size and `RWF_APPEND` give identical requests, and so do `RWF_NOAPPEND` and `O_APPEND`. A minimal FUSE server on Linux 7.3 received the same bytes for both calls of each pair. `fuse_do_truncate`, after a failed
 asynchronous write, likewise sends the size and the handle, as `ftruncate` does. Accepting both calls of a pair
 [put bytes in the wrong place](hidden-append-landed-in-the-wrong-place.md). Nor can the mount have the kernel repeat the call unseen: `fuse_dev_do_write` rejects
 the error numbers that restart a system call. The `ESTALE` remains because the kernel repeats a call only once (`retry_estale`).
+
+A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size could be let through. It is refused on purpose: the only evidence would be the mount's record of the kernel's sizes, and
+[an error in that record](../ambiguous-writes.md) would then make an ordinary append overwrite data, where now it fails.
 
 **Test.** `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because

@@ -18,6 +18,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     libc,
     read_file,
     wait_until,
@@ -86,6 +87,14 @@ def test_reads_are_served_again_after_a_kill_if_the_mounts_buffers_can_be_swappe
     lab.kill("mount-0")
     lab.run("prlimit", f"--fsize={1 << 40}", lab.binary, "lab", "start", lab.directory, "mount-0")
     kill_while_reading(lab, swap_out_and_kill)
+
+
+def test_a_file_that_was_created_and_not_written_reports_nothing_after_a_crash(lab):
+    lab.up(mounts=1)
+    descriptor = os.open(lab.path(0, "old"), os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    lab.crash("mount-0")
+    outcomes = [attempt(os.close, descriptor), attempt(os.rename, lab.path(0, "old"), lab.path(0, "new"))]
+    expect(outcomes == [None, None], f"close and rename give {outcomes}")
 
 
 def test_the_mount_survives_a_crash_long_after_its_recovery_table_was_full(lab):
