@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use catena_types::{ChainId, ChunkState};
+use catena_types::{ChainId, ChunkId, ChunkState};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::runs::whole_units;
@@ -14,12 +14,13 @@ pub struct VolumeBytes(BTreeMap<(ChainId, u16), u64>);
 
 impl VolumeBytes {
     pub fn account(&mut self, key: Key, before: &Entry, after: &Entry) {
-        let bytes = |entry: &Entry| entry.committed.as_ref().map_or(0, |record| space_for(&record.state));
+        let bytes =
+            |entry: &Entry| entry.committed.as_ref().map_or(0, |record| space_for(key.1, &record.state));
         self.replace(key, bytes(before), bytes(after));
     }
 
     pub fn add(&mut self, key: Key, state: &ChunkState) {
-        self.replace(key, 0, space_for(state));
+        self.replace(key, 0, space_for(key.1, state));
     }
 
     fn replace(&mut self, (chain, chunk): Key, before: u64, after: u64) {
@@ -35,7 +36,8 @@ impl VolumeBytes {
     }
 }
 
-/// An empty chunk counts as one unit, because it takes room in the index.
-fn space_for(state: &ChunkState) -> u64 {
-    if state.deleted { 0 } else { whole_units(state.length.max(1)) }
+/// An empty chunk counts as one unit, because it takes room in the index. A fence does not, since one small file can
+/// have a fence on many chains.
+fn space_for(chunk: ChunkId, state: &ChunkState) -> u64 {
+    if state.deleted { 0 } else { whole_units(state.length.max((!chunk.is_fence()).into())) }
 }

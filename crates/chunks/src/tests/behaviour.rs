@@ -367,6 +367,9 @@ fn each_volumes_bytes_are_kept_across_a_restart_and_counted_for_an_index_that_la
     for (index, sequence, length) in [(0, 1, CHUNK_BYTES), (1, 2, CHUNK_BYTES), (1, 3, 1), (2, 4, 0)] {
         write(&drive, index, sequence, Patch::replace(length)).unwrap();
     }
+    let fence = ChunkId::fence_of(chunk(0).inode);
+    drive.stage(drive.reserve(CHAIN, fence, Patch::EMPTY).unwrap(), state(5, 0), &payload(0, 0, 0)).unwrap();
+    drive.commit(CHAIN, fence, version(5));
     drive.engine.checkpoint_beyond(0).unwrap();
     let expected = [((CHAIN, 0), u64::from(CHUNK_BYTES) + 2 * 4096)];
     for is_from_the_previous_release in [false, true] {
