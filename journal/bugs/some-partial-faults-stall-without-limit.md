@@ -23,5 +23,6 @@ the median link, and a path eight times as much as its ends, which is out of rea
 **Cost.** A write that goes around a link crosses one more. The manager's two new rules have been tested against its model of a network, and not on real saturated links.
 
 **Test.** `test_a_host_works_around_its_own_slow_link_to_one_server` and `test_a_host_reads_around_its_own_slow_link_to_one_server` in `testing/regressions/test_client_stalls.py`.
+The second failed in half of its runs without the fix.
 In `crates/manager/src/planner/tests/stragglers.rs`: `links_that_stall_for_long_beside_free_ones_leave_their_chains_however_many_they_are` and
 `a_link_or_path_that_drops_packets_is_found_although_saturated_ones_drop_many_too`. `a_link_that_drops_a_sixth_of_its_packets_among_saturated_ones_is_found` is expected to fail.

@@ -1,11 +1,15 @@
 """Calls that wait for a fault which should not concern them, or for longer than the fault should cost."""
 
+import contextlib
+import ctypes
 import fcntl
 import multiprocessing
 import os
 import signal
+import socket
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -140,6 +144,62 @@ def test_fsync_can_be_killed_while_meta_is_down(lab):
         return descriptor
 
     expect_that_sigkill_ends(start_after_a_fault(write_and_lose_meta, os.fsync))
+
+
+def sockets_to(address):
+    host, port = address.split(":")
+    remote = f"{socket.inet_aton(host)[::-1].hex()}:{int(port):04x}".upper()
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return {f"socket:[{row[9]}]" for row in rows if row[2] == remote}
+
+
+def descriptors_of(pid):
+    names = set()
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            names.add(os.readlink(link))
+    return names
+
+
+def punch(descriptor):
+    keep_size_and_punch = 3
+    ctypes.CDLL(None).fallocate(descriptor, keep_size_and_punch, ctypes.c_long(0), ctypes.c_long(3))
+
+
+CHANGES = {
+    "shrink": lambda descriptor: os.ftruncate(descriptor, 1),
+    "grow": lambda descriptor: os.ftruncate(descriptor, MIB),
+    "punch": punch,
+    "chmod": lambda descriptor: os.fchmod(descriptor, 0o400),
+    "flock": lambda descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_that_begins_while_meta_is_down_can_be_killed_and_never_takes_effect(lab, change):
+    lab.up()
+    here, there = lab.paths("file")
+
+    def write_and_lose_meta():
+        descriptor = os.open(here, os.O_RDWR | os.O_CREAT, 0o644)
+        os.write(descriptor, b"data")
+        to_meta = sockets_to(lab.flag("meta-0", "--listen")) & descriptors_of(lab.pid("mount-0"))
+        assert to_meta
+        lab.kill("meta-0")
+        wait_until(lambda: not to_meta & descriptors_of(lab.pid("mount-0")), "the mount has hung up too")
+        return descriptor
+
+    expect_that_sigkill_ends(start_after_a_fault(write_and_lose_meta, CHANGES[change]))
+    lab.do("start", "meta-0")
+    found = attempt(read_file, there), os.stat(there).st_mode & 0o700
+    expect(found == (b"data", 0o600), f"another host finds {found}")
+
+
+def test_stat_can_be_killed_while_a_new_serving_process_waits_for_the_cluster(lab):
+    lab.up(mounts=1)
+    caller = start_after_a_fault(lambda: lab.do("cut", "mount-0"), lambda _: os.stat(lab.path(0, "file")))
+    lab.do("crash", "mount-0")
+    expect_that_sigkill_ends(caller)
 
 
 def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):

@@ -341,6 +341,7 @@ impl Core {
         file: Option<&OpenFile>,
         changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
+        inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
         if changes.size.is_some() {

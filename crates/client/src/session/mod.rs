@@ -198,6 +198,12 @@ impl Session {
         self.call_releasing(Vec::new(), operation).map(|(reply, _)| reply)
     }
 
+    /// Call before a step that needs meta and cannot be interrupted, such as a commit, so that a caller who arrives
+    /// during an outage can be killed.
+    pub fn wait_until_connected(&self) -> Result<()> {
+        runtime().block_on(await_connected_leader(&mut self.link.subscribe())).map(drop)
+    }
+
     /// Gives leases back. A failure does not matter: it means that the session has ended, and its leases with it.
     pub fn release(&self, releases: &[Release]) {
         for page in releases.chunks(meta::MAX_PAGE_ITEMS) {
@@ -289,7 +295,10 @@ impl Session {
         let mut links = self.link.subscribe();
         let (mut in_doubt, mut withdrawn_for) = (false, None);
         loop {
-            let joined = await_leader(&mut links, !in_doubt).await?;
+            let joined = match in_doubt || changes_nothing {
+                true => await_leader(&mut links, !in_doubt).await?,
+                false => await_connected_leader(&mut links).await?,
+            };
             if in_doubt && joined.client != call.client {
                 return Err(meta::Error::SessionEnded.into());
             }
@@ -382,6 +391,25 @@ async fn await_leader(links: &mut watch::Receiver<Link>, interruptible: bool) ->
             Link::Searching => {}
         }
         let _ = timeout(interrupt::POLL_INTERVAL, links.changed()).await;
+    }
+}
+
+/// A change that has been sent cannot be abandoned before meta answers. So it is not sent, and its caller can be
+/// interrupted, while the connection to the leader is known to be broken.
+async fn await_connected_leader(links: &mut watch::Receiver<Link>) -> Result<Joined> {
+    loop {
+        let joined = await_leader(links, true).await?;
+        let is_ready = tokio::select! {
+            biased;
+            outcome = joined.caller.ready() => outcome.is_ok(),
+            _ = links.changed() => continue,
+            error = interruption() => return Err(error),
+        };
+        if is_ready {
+            return Ok(joined);
+        }
+        let _ = timeout(RETRY_PAUSE, links.changed()).await;
+        interrupt::check()?;
     }
 }
 

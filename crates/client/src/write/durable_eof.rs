@@ -58,6 +58,7 @@ impl Core {
         }
         let is_ready = outcome.transpose()? == Some(true);
         if !is_ready {
+            Guard::unlocked(state, || inode.session.wait_until_connected())?;
             self.step_down(inode, state)?;
         }
         Ok(is_ready && inode.session.is_valid())

@@ -102,6 +102,7 @@ impl Core {
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back.
     fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
         let inode = &file.inode;
+        inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
         loop {

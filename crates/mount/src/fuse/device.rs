@@ -175,6 +175,11 @@ impl Device {
         matches!(outcome, Ok(()) | Err(Errno::INVAL))
     }
 
+    /// Whether such a request still waits, and its caller has had a signal.
+    pub fn is_interrupted(&self, unique: u64) -> bool {
+        self.send(unique | abi::INTERRUPT_BIT, -libc::EAGAIN, &[]).is_ok()
+    }
+
     /// Whether `receive` would return at once.
     pub fn is_ready(&self) -> bool {
         let mut wanted = [PollFd::new(&self.descriptor, PollFlags::IN)];

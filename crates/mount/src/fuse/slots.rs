@@ -12,9 +12,10 @@ use std::os::fd::OwnedFd;
 
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::io::{Errno, pread};
 
 use super::abi::opcode::*;
-use super::{Device, Request};
+use super::{Device, Request, caller};
 
 /// One for each thread.
 pub const SLOT_COUNT: usize = 4096;
@@ -50,6 +51,37 @@ pub fn open(file: &OwnedFd) -> io::Result<Vec<Slot>> {
     Ok(slots)
 }
 
+/// Lets the callers go that are being killed, while no process serves. A change must wait for a successor, which makes
+/// sure that it cannot take effect after its caller has gone. So must a close, which drops locks.
+pub fn release_dying_callers(file: &OwnedFd, device: &Device) {
+    let mut slots = vec![0; SLOT_COUNT * SLOT_BYTES];
+    let length = pread(file, &mut slots[..], 0).unwrap_or(0);
+    for Request { header, .. } in slots[..length].chunks_exact(SLOT_BYTES).flat_map(Request::parse) {
+        let is_harmless = changes_nothing(header.opcode) && header.opcode != IOCTL
+            || matches!(header.opcode, FSYNC | SYNCFS);
+        if is_harmless && device.is_interrupted(header.unique) && caller::is_dying(header.pid) {
+            device.reply(header.unique, Err(Errno::INTR));
+        }
+    }
+}
+
+fn changes_nothing(opcode: u32) -> bool {
+    matches!(
+        opcode,
+        LOOKUP
+            | GETATTR
+            | READLINK
+            | READ
+            | READDIR
+            | STATFS
+            | GETXATTR
+            | LISTXATTR
+            | GETLK
+            | FSYNCDIR
+            | IOCTL
+    )
+}
+
 impl Slot {
     /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].
     pub fn reclaim(&self, device: &Device) -> Option<Request<'_>> {
@@ -65,24 +97,10 @@ impl Slot {
     /// attempt reports it too.
     pub fn repeatable_request(&self) -> Option<&[u8]> {
         let header = Request::parse(self.bytes).ok()?.header;
-        let changes_nothing = matches!(
-            header.opcode,
-            LOOKUP
-                | GETATTR
-                | READLINK
-                | READ
-                | READDIR
-                | STATFS
-                | GETXATTR
-                | LISTXATTR
-                | GETLK
-                | FSYNCDIR
-                | IOCTL
-        );
         let is_idempotent = matches!(
             header.opcode,
             OPEN | OPENDIR | FLUSH | FSYNC | SYNCFS | RELEASE | RELEASEDIR | SETLK | SETLKW
         );
-        self.bytes.get(..header.length as usize).filter(|_| changes_nothing || is_idempotent)
+        self.bytes.get(..header.length as usize).filter(|_| changes_nothing(header.opcode) || is_idempotent)
     }
 }

@@ -53,7 +53,7 @@ pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> R
     let mut supervisor = Supervisor::new(pid_file, RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
-    supervisor.resume(&mut process)?;
+    supervisor.resume(&mut process, || Ok(()))?;
     let mount = Mount::new(mount_point, options)?;
     supervisor.serve(&mut process, &mount)?;
     tracing::info!("mounted on {}", path.display());
@@ -167,7 +167,7 @@ impl Mount {
 
 struct Supervisor {
     table: OwnedFd,
-    slots: OwnedFd,
+    slots: Arc<OwnedFd>,
     signals: Signals,
     has_been_signalled: bool,
     /// The mount must stop: a signal has come, here or to the serving process, or it has been unmounted.
@@ -189,7 +189,7 @@ impl Supervisor {
         let _ = std::fs::write(OOM_SCORE_FILE, "-1000");
         Ok(Self {
             table,
-            slots,
+            slots: Arc::new(slots),
             signals: Signals::new(STOP_SIGNALS)?,
             has_been_signalled: false,
             is_stopping: false,
@@ -280,7 +280,7 @@ impl Supervisor {
     }
 
     /// Gives the recovery table to a prepared process. Its predecessor must have ended.
-    fn resume(&mut self, process: &mut Process) -> Result<()> {
+    fn resume(&mut self, process: &mut Process, go_on: impl Fn() -> Result<()>) -> Result<()> {
         if let Some((path, id)) = self.pid_file.as_ref().zip(process.proc_id)
             && let Err(error) = write_pid_file(path, id)
         {
@@ -288,7 +288,7 @@ impl Supervisor {
         }
         process
             .order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &[self.table.as_fd()]);
-        match self.await_report(process, || Ok(()))? {
+        match self.await_report(process, go_on)? {
             Report::Resumed {} => Ok(()),
             report => Err(unexpected(&report)),
         }
@@ -344,10 +344,19 @@ impl Supervisor {
         Ok(())
     }
 
+    /// What to keep doing while no process serves, which lasts for as long as the cluster cannot be reached.
+    fn release_dying_callers(&self, mount: &Mount) -> impl Fn() -> Result<()> + use<> {
+        let (slots, device) = (self.slots.clone(), mount.device.clone());
+        move || {
+            slots::release_dying_callers(&slots, &device);
+            Ok(())
+        }
+    }
+
     fn start_again(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
         *process = Process::start(process.program.clone(), RESTART)?;
-        mount.check_options(&self.await_prepared(process, || Ok(()))?)?;
-        self.resume(process)?;
+        mount.check_options(&self.await_prepared(process, self.release_dying_callers(mount))?)?;
+        self.resume(process, self.release_dying_callers(mount))?;
         self.serve(process, mount)
     }
 
@@ -382,7 +391,9 @@ impl Supervisor {
         }
         process.end();
         self.watchdog = None;
-        let started = self.resume(&mut successor).and_then(|()| self.serve(&mut successor, mount));
+        let started = self
+            .resume(&mut successor, self.release_dying_callers(mount))
+            .and_then(|()| self.serve(&mut successor, mount));
         started.context("the new process failed while taking over, so the old program runs again")?;
         *process = successor;
         Ok(())

@@ -101,6 +101,11 @@ impl<S: Service> Caller<S> {
         self.connection().protocol_version().await
     }
 
+    /// Waits until a request would be sent at once, and fails where [`Self::call`] would fail without sending one.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.responsive_connection().await?.protocol_version().await.map(drop)
+    }
+
     /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
     pub fn call_blocking(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
         runtime().block_on(self.call(request, limit))
