@@ -7,7 +7,7 @@ host.
 
 **Cause.** Chaos demanded that every upgrade succeed, although another fault can hold calls up for longer than the command waits.
 
-**Fix.** Beside another fault, an upgrade that was refused for that reason is repeated, and must succeed within a minute. Chaos does not check that
-this fault is what held the calls up. An upgrade with no other fault must still succeed at once.
+**Fix.** Beside another fault, an upgrade that was refused for that reason is repeated, and must succeed within a minute. The history must show the cause: a call on that mount,
+other than a read or a wait for a lock, that was in flight for at least 3 of the 10 s. The upgrade itself holds a call up for 0.6 s at most. An upgrade with no other fault must still succeed at once.
 
-**Test.** Chaos itself, when `upgrade` overlaps with the `kill` of another mount.
+**Test.** `an_upgrade_may_be_refused_only_for_a_call_that_was_held_up_on_its_mount` in `testing/chaos/src/check/stalls.rs`, and chaos itself, when `upgrade` overlaps with the `kill` of another mount.

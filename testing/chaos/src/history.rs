@@ -235,6 +235,9 @@ pub struct Timeline {
     /// How many upgrades of a mount ran without a crash. They excuse nothing, so their times do not matter.
     #[serde(default)]
     pub upgrades: usize,
+    /// The attempts to upgrade each mount that failed because its calls in flight did not finish.
+    #[serde(default)]
+    pub refused_upgrades: Vec<(u16, Range<Time>)>,
     /// When each mount may have run the previous release, which promises less.
     #[serde(default)]
     pub old_mounts: Vec<(u16, Range<Time>)>,

@@ -49,6 +49,7 @@ impl Report {
         let mut violations = check::answers(history, workloads.iter().copied());
         violations.extend(stalls.hung);
         violations.extend(stalls.too_long.into_iter().filter(|_| !ignore_stalls));
+        mishaps.extend(stalls::refused_without_cause(history));
         mishaps.extend(stalls::named_late(history).filter(|_| !ignore_stalls));
         stalls.by_kind.into_iter().for_each(|(kind, stats)| self.stalls.entry(kind).or_default().add(stats));
         if let Some((wait, call)) =

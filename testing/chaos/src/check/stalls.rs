@@ -8,6 +8,10 @@ use crate::history::{Call, History, Request, SECOND, Time};
 
 /// Whatever the faults, they are over well within this. A call that takes longer is taken to hang.
 pub const HANG: Time = 90 * SECOND;
+/// How long `catena remount` waits for the calls in flight before it gives up.
+const QUIESCING: Time = 10 * SECOND;
+/// Longer than the upgrade itself may hold up a call meanwhile, which is 0.6 s at a time.
+const HELD_UP: Time = 3 * SECOND;
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 /// The longest waits during one kind of fault.
@@ -97,6 +101,24 @@ pub fn named_late(history: &History) -> impl Iterator<Item = String> {
     })
 }
 
+/// A sentence for each refused upgrade during which the history shows no call that was held up on that mount. Reads and
+/// waits for locks do not count, because an upgrade must not wait for them.
+pub fn refused_without_cause(history: &History) -> impl Iterator<Item = String> {
+    history.timeline.refused_upgrades.iter().filter_map(|(host, attempt)| {
+        let from = attempt.start.max(attempt.end.saturating_sub(QUIESCING));
+        let is_held_up = |call: &Call| {
+            let is_awaited = !reads(call) && !matches!(call.request, Request::Lock { wait: true, .. });
+            let overlap = call.end.min(attempt.end).saturating_sub(call.start.max(from));
+            call.host == *host && is_awaited && overlap >= HELD_UP
+        };
+        let at = crate::report::seconds(attempt.end.saturating_sub(history.timeline.origin()));
+        let has_cause = history.calls.iter().any(is_held_up);
+        (!has_cause).then(|| {
+            format!("at {at:.1} s mount-{host} refused an upgrade, but none of its calls was held up")
+        })
+    })
+}
+
 fn reads(call: &Call) -> bool {
     matches!(call.request, Request::Read { .. } | Request::Compare { .. } | Request::Scan { .. })
 }
@@ -147,6 +169,24 @@ mod tests {
             history.timeline.episodes.push(episode);
         }
         assert_eq!(Vec::from_iter(named_late(&history)), ["the status named 'strand' only after 11.0 s"]);
+    }
+
+    #[test]
+    fn an_upgrade_may_be_refused_only_for_a_call_that_was_held_up_on_its_mount() {
+        let is_accepted = |host, request, seconds: std::ops::Range<Time>| {
+            let mut sketch = Sketch::default();
+            let call = sketch.call(host, "file", request, Reply::Done);
+            (call.start, call.end) = (seconds.start * SECOND, seconds.end * SECOND);
+            let mut history = sketch.history();
+            history.timeline.refused_upgrades.push((2, 5 * SECOND..20 * SECOND));
+            refused_without_cause(&history).next().is_none()
+        };
+        assert!(is_accepted(2, Request::Stat, 9..21));
+        assert!(!is_accepted(3, Request::Stat, 9..21));
+        assert!(!is_accepted(2, Request::Stat, 12..13));
+        assert!(!is_accepted(2, Request::Stat, 1..11));
+        assert!(!is_accepted(2, Request::Read { offset: 0, length: 8 }, 9..21));
+        assert!(!is_accepted(2, Request::Lock { shared: false, wait: true }, 9..21));
     }
 
     #[test]

@@ -318,6 +318,7 @@ impl<'a> Injector<'a> {
             let (series, played) = thread.join().expect("replacing a process does not panic");
             self.timeline.process_crashes.extend(series.crashes);
             self.timeline.upgrades += series.upgrades;
+            self.timeline.refused_upgrades.extend(series.refused_upgrades);
             self.timeline.notes.extend(series.notes);
             outcome = outcome.and(played);
         }

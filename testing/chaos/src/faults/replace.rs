@@ -4,6 +4,7 @@
 //! upgrade can wait for the end of another fault.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -32,6 +33,7 @@ pub struct Series {
     is_alone: bool,
     pub crashes: Vec<ProcessCrash>,
     pub upgrades: usize,
+    pub refused_upgrades: Vec<(u16, Range<Time>)>,
     pub notes: Vec<(Time, String)>,
 }
 
@@ -48,6 +50,7 @@ impl Series {
             is_alone,
             crashes: Vec::new(),
             upgrades: 0,
+            refused_upgrades: Vec::new(),
             notes: Vec::new(),
         }
     }
@@ -77,14 +80,17 @@ impl Series {
 
     fn upgrade(&mut self) -> Result<()> {
         self.note("upgrade");
-        let began = Instant::now();
+        let (began, mut attempt_began) = (Instant::now(), now());
         while let Err(error) = self.lab.upgrade_mount(self.mount, &self.binary) {
-            // Another fault can hold a call up for longer than `catena remount` waits. It then changes nothing.
+            // Another fault can hold a call up for longer than `catena remount` waits. It then changes nothing. The
+            // check looks for that call in the history.
             let is_held_up = !self.is_alone && error.to_string().contains("calls in flight did not finish");
             if !is_held_up || began.elapsed() > TIMEOUT {
                 return Err(error);
             }
+            self.refused_upgrades.push((self.mount.index, attempt_began..now()));
             self.note("repeated upgrade");
+            attempt_began = now();
         }
         self.upgrades += 1;
         Ok(())
