@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -52,13 +52,17 @@ impl Helper {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        poll(TIMEOUT, || Ok(self.child.try_wait()?.is_some()))?;
-        let status = self.child.try_wait()?.with_context(|| format!("{} does not finish", self.name))?;
+        let status = self.await_end(TIMEOUT)?;
         ensure!(status.success(), "{} failed, with {status}:\n{}", self.name, self.output());
         Ok(())
     }
 
-    fn output(&self) -> String {
+    pub fn await_end(&mut self, limit: Duration) -> Result<ExitStatus> {
+        poll(limit, || Ok(self.child.try_wait()?.is_some()))?;
+        self.child.try_wait()?.with_context(|| format!("{} does not finish", self.name))
+    }
+
+    pub fn output(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         String::from_utf8_lossy(log.get(self.earlier_bytes..).unwrap_or_default()).into()
     }

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use catena_lab::{Flag, Kind, Lab, Options};
 use clap::value_parser;
 use rand::{RngExt, SeedableRng};
 
 use crate::Random;
-use crate::faults::{Action, Injector, Menu};
+use crate::faults::{Action, Checkpoint, Injector, Menu};
 use crate::history::History;
 use crate::python::{Contact, PythonHosts};
 use crate::recorder::{Operator, Script};
@@ -35,7 +35,7 @@ pub struct Config {
     /// Inject only these [default: all]
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     pub faults: Vec<Action>,
-    /// Leave out the partial failures, from strand on, each of which takes 15 s or more
+    /// Leave out the partial failures and the other long faults, from strand on
     #[arg(long, conflicts_with = "faults")]
     pub no_partial: bool,
     /// Hit only these of storage, manager, meta, etcd and mount [default: all that have a spare]
@@ -79,14 +79,25 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     ensure!(plan.mounts >= 2, "chaos needs two mounts, and a third to hit; use 'catena lab up --mounts 4'");
     let faults = if config.no_partial { Action::all_but_partial() } else { config.faults.clone() };
     let menu = Menu::new(&plan, &faults, &config.on, config.overlap.into());
-    ensure!(config.overlap == 0 || !menu.is_empty(), "this lab has no node that could survive those faults");
+    let mut first_faults = Action::before_each_round(&faults);
+    first_faults.retain(|_| config.overlap > 0 && (config.on.is_empty() || !faults.is_empty()));
+    ensure!(
+        config.overlap == 0 || !menu.is_empty() || !first_faults.is_empty(),
+        "this lab has no node that could survive those faults"
+    );
     let was_down = plan.all_nodes().into_iter().all(|node| lab.process_id(node).is_none());
     lab.up()?;
-    let outcome = play_rounds(config, &lab, binary, &menu);
+    let outcome = play_rounds(config, &lab, binary, &menu, &first_faults);
     outcome.and(if was_down { lab.down() } else { Ok(()) })
 }
 
-fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> Result<()> {
+fn play_rounds(
+    config: &Config,
+    lab: &Arc<Lab>,
+    binary: &Path,
+    menu: &Menu,
+    first_faults: &[Action],
+) -> Result<()> {
     let seed = config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
     let rounds = config.seconds.div_ceil(MAX_ROUND_SECONDS);
     let mut report = Report::default();
@@ -111,6 +122,11 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
         let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
         fs::create_dir_all(&directory)?;
+        let mut checkpoint =
+            Checkpoint { lab, directory: &directory, random: Random::seed_from_u64(round.script.seed) };
+        for &action in first_faults {
+            checkpoint.play(action).with_context(|| format!("VIOLATION in the fault '{}'", action.name()))?;
+        }
         let python_hosts =
             PythonHosts::start(config.load.python.as_deref(), contact(lab), &directory, lab.plan().mounts)?;
         round.play(&mut Injector::new(lab, binary, menu, random, python_hosts))?;

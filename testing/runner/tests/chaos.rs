@@ -79,6 +79,11 @@ fn every_call_ends_after_aborts_and_on_slow_drives() {
 }
 
 #[test]
+fn every_call_of_a_shared_checkpoint_ends_after_a_full_cluster_and_killed_writers() {
+    chaos(3, false, "--seconds=1 --gibps=0 --faults=full-cluster,kill-writers --workloads=slices");
+}
+
+#[test]
 fn a_meta_leader_that_loses_its_users_gives_no_error_and_is_named_in_the_status() {
     chaos(
         3,

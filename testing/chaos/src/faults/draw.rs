@@ -187,6 +187,7 @@ fn applies(action: Action, kind: Kind) -> bool {
         Action::LossyLink | Action::SlowLink | Action::Sever => kind == Kind::Storage,
         Action::HungDrive | Action::HungReplacement | Action::SlowDrive => kind == Kind::Storage,
         Action::MediaErrors | Action::FullDrive | Action::DeadAtBoot => kind == Kind::Storage,
+        Action::FullCluster | Action::KillWriters => false,
     }
 }
 

@@ -8,6 +8,7 @@ mod disks;
 mod draw;
 mod inject;
 mod partial;
+mod ranks;
 mod replace;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use catena_lab::{Kind, Node};
 
 pub use self::draw::Menu;
 pub use self::inject::Injector;
+pub use self::ranks::Checkpoint;
 use crate::history::{SECOND, Time};
 
 /// The longest stall that the loss of one server or leader may cause.
@@ -29,7 +31,7 @@ pub const NAMING: Time = 10 * SECOND;
 /// How much longer a call may wait for what a dead client holds.
 pub const CLIENT_LEASE: Time = 10 * SECOND;
 
-/// Those from `Strand` on are partial failures.
+/// Those from `Strand` to `DeadAtBoot` are partial failures.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
 pub enum Action {
     /// SIGKILL
@@ -92,6 +94,10 @@ pub enum Action {
     FullDrive,
     /// Restart a server with a drive that gives EIO for everything
     DeadAtBoot,
+    /// Before each round, fill every drive while all mounts write one checkpoint, and then free them
+    FullCluster,
+    /// Before each round, kill such a checkpoint's writers inside their calls
+    KillWriters,
 }
 
 #[derive(Clone, Debug)]
@@ -117,11 +123,17 @@ impl Action {
 
     pub fn all_but_partial() -> Vec<Self> {
         let all = <Self as clap::ValueEnum>::value_variants().iter().copied();
-        all.filter(|action| !action.is_partial()).collect()
+        all.filter(|action| *action < Self::Strand).collect()
     }
 
     fn is_partial(self) -> bool {
-        self >= Self::Strand
+        (Self::Strand..=Self::DeadAtBoot).contains(&self)
+    }
+
+    /// Those of `actions` that are not drawn, but played on a [`Checkpoint`]. An empty list allows all.
+    pub fn before_each_round(actions: &[Self]) -> Vec<Self> {
+        let is_chosen = |action: &Self| actions.is_empty() || actions.contains(action);
+        [Self::FullCluster, Self::KillWriters].into_iter().filter(is_chosen).collect()
     }
 
     /// Whether it hits servers beside its own.
@@ -138,7 +150,7 @@ impl Action {
         matches!(self, Self::MachineKill | Self::MachinePause | Self::MachineCut)
     }
 
-    fn name(self) -> String {
+    pub fn name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).map(|value| value.get_name().into()).unwrap_or_default()
     }
 }
