@@ -82,7 +82,7 @@ A copy cannot overtake a live write, because on the joiner the two exclude each 
 
 ## 7. Exactly once
 
-A retried write must not be applied twice. So each chunk records the latest write of each of its last 256 writers. That
+A retried write must not be applied twice. So each chunk records the latest write of each of its last 256 writers ([now 4,096](bugs/eio-after-256-writers-of-a-chunk.md)). That
 list is stored with the chunk's bytes, so a new head or a joiner has it too. A delete leaves a tombstone with the list
 for ten minutes. One case cannot be decided: an attempt went unanswered, and more than 256 other clients have written
 the chunk since the last version of the chain that the client saw. The head then says that it cannot tell, and the

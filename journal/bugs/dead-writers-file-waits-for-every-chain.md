@@ -14,6 +14,7 @@ The file can then be read. Its next writer [waits for a fence on two copies](fen
 
 **Still open.** Reads wait if one of the file's chains has no member up, or has one that restarted and has yet to be compared with a second. A fence there would be the chain's newest
 version, and so hide lost writes from the check of a drive that returns late. They also wait if the host died within a millisecond of closing a new, small file.
+Skipping the fence for a writer that only appended would be safe, but meta does not know that: an owner says only what it may leave unsynced, and a synchronous overwrite leaves nothing.
 
 **Test.** `the_only_member_takes_a_fence_once_it_has_no_heirs` in `crates/chain/tests/scenarios/main.rs`, `a_fenced_file_can_be_read_before_it_is_trimmed_but_cannot_grow` in `crates/meta/src/volume/tests/writing.rs`, and
 `test_a_dead_writers_synced_bytes_can_be_read_from_one_copy` in `testing/regressions/test_client_stalls.py`. Its neighbour there is expected to fail.

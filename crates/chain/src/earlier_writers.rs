@@ -1,7 +1,7 @@
 //! The writers that chunks have dropped from their stored lists, kept in memory so that their retries are still
 //! recognised.
 //!
-//! A chunk stores only its latest writers, because every write copies that list. But thousands of hosts may write one
+//! A chunk stores only its latest writers, because every write copies that list. But still more clients may write one
 //! chunk, and all of them retry when its head dies. Every replica sees each writer leave the list, so any member that
 //! becomes the head knows all who have left since it joined.
 

@@ -34,13 +34,14 @@ const SILENT_AFTER_TICKS: u32 = 26;
 pub struct Limits {
     /// How many chunks a resync compares at a time.
     pub page_chunks: usize,
-    /// How many clients' latest writes a chunk stores.
+    /// How many clients' latest writes a chunk stores. Only these are recognised after all members have restarted, so
+    /// the default exceeds the hosts of a large cluster. Each takes about 20 bytes in every later write of that chunk.
     pub remembered_writers: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { page_chunks: 256, remembered_writers: 256 }
+        Self { page_chunks: 256, remembered_writers: 4096 }
     }
 }
 

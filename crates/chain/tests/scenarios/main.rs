@@ -90,9 +90,13 @@ fn a_retry_does_not_bring_a_deleted_chunk_back() {
 }
 
 /// Client 1 wrote first, and has just left the chunk's stored list of writers.
-fn chain_of_257_writers() -> Rig {
+fn chain_of_too_many_writers() -> Rig {
+    chain_of_writers(catena_chain::Limits::default().remembered_writers as u64 + 1)
+}
+
+fn chain_of_writers(count: u64) -> Rig {
     let mut rig = chain_holding("a");
-    for client in 2..258 {
+    for client in 2..=count {
         rig.put((client, 1), CHUNK, "b");
     }
     rig
@@ -108,11 +112,11 @@ fn retry_after_an_outage(rig: &mut Rig) -> Option<Answer> {
 
 #[test]
 fn a_new_head_tells_a_retry_from_a_new_write_however_many_have_written_the_chunk() {
-    let mut rig = chain_of_257_writers();
+    let mut rig = chain_of_too_many_writers();
     rig.publish(&[1, 2], None, &[]);
     let retry = rig.put((1, 1), CHUNK, "a");
     assert_eq!((rig.answer(retry), rig.read(1)), (Some(Written), data("b")));
-    for (request, text) in [((1, 2), "c"), ((999, 1), "d")] {
+    for (request, text) in [((1, 2), "c"), ((99_999, 1), "d")] {
         let write = rig.put(request, CHUNK, text);
         assert_eq!((rig.answer(write), rig.read(1)), (Some(Written), data(text)));
     }
@@ -120,8 +124,14 @@ fn a_new_head_tells_a_retry_from_a_new_write_however_many_have_written_the_chunk
 
 #[test]
 fn a_retry_that_the_chain_has_forgotten_is_refused_rather_than_repeated() {
-    let answer = retry_after_an_outage(&mut chain_of_257_writers());
+    let answer = retry_after_an_outage(&mut chain_of_too_many_writers());
     assert!(matches!(answer, Some(Refused(Refusal::Forgotten { .. }))));
+}
+
+#[test]
+fn a_retry_is_recognised_after_an_outage_although_3000_hosts_have_written_the_chunk() {
+    let mut rig = chain_of_writers(3000);
+    assert_eq!((retry_after_an_outage(&mut rig), rig.read(1)), (Some(Written), data("b")));
 }
 
 // Known issue: eio-after-256-writers-of-a-chunk
@@ -129,7 +139,7 @@ fn a_retry_that_the_chain_has_forgotten_is_refused_rather_than_repeated() {
 #[should_panic(expected = "the retry is not recognised")]
 fn a_retry_is_recognised_after_an_outage_however_many_have_written_the_chunk() {
     assert_eq!(
-        retry_after_an_outage(&mut chain_of_257_writers()),
+        retry_after_an_outage(&mut chain_of_too_many_writers()),
         Some(Written),
         "the retry is not recognised"
     );
