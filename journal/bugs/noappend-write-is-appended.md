@@ -17,4 +17,4 @@ On Linux 7.3 its request equals that of an `O_APPEND` write in every field. The 
 An append that does not pass the largest remembered size of a shared file, as after a truncate, has its bytes compared with the caller's.
 
 **Test.** `an_asynchronous_call_that_asks_not_to_append_is_not_appended` in `crates/catena/tests/mount/stale_size.rs`, and `test_an_asynchronous_write_at_an_old_end_goes_there_or_fails` in
-`testing/regressions/test_inspected_callers.py`. For what remains, `test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` there.
+`testing/regressions/test_inspected_callers.py`, where `test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ring` checks the other side. For what remains, `test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails` there.

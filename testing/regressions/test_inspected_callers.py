@@ -1,6 +1,7 @@
 """To tell appends from writes, the mount reads its callers' memory and tracks the kernel's size."""
 
 import ctypes
+import mmap
 import os
 import signal
 import struct
@@ -26,6 +27,7 @@ from harness import (
 )
 
 RWF_NOAPPEND = 0x20
+IO_URING_SETUP, IORING_OFF_SQES = 425, 0x10000000
 
 
 def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab):
@@ -105,6 +107,29 @@ def test_appends_go_to_the_end_after_a_truncate_has_overtaken_an_asynchronous_wr
         for descriptor in direct, appender, far:
             os.close(descriptor)
         os.unlink(here)
+
+
+def test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ring(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    ring = libc.syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
+    if ring < 0:
+        pytest.skip("io_uring is not allowed")
+    write_file(here, bytes(100))
+    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
+    os.ftruncate(descriptor, 0)
+    write_file(there, b"theirs", 0)
+
+    # The caller is in no system call, and waits as an io_uring worker does on older kernels.
+    data = ctypes.create_string_buffer(b"ours")
+    with mmap.mmap(ring, PAGE, offset=IORING_OFF_SQES):
+        (shown := lab.scratch / "syscall").write_text("-1 0x0 0x0\n")
+        may_start = threading.Event()
+        caller = in_thread(lambda: may_start.wait() and checked(libc.write(descriptor, data, 4)))
+        lab.run("mount", "--bind", shown, f"/proc/{caller.pid}/syscall")
+        may_start.set()
+        outcome = caller.outcome()
+    expect(outcome == 4 and read_file(there) == b"theirsours", f"the append gives {outcome!r}")
 
 
 @known_issue("noappend-write-is-appended", sometimes=True)  # Before Linux 6.9 the kernel refuses the flag.

@@ -92,9 +92,16 @@ pub fn is_gone(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
 }
 
-/// Whether the thread waits in a way that no ordinary signal ends, as it does for an asynchronous write that extends a file.
-pub fn is_blocked(thread: u32) -> bool {
-    ThreadState::of(&directory(thread)) == ThreadState::Blocked
+/// Whether the thread may be waiting for the answer to a request. It is blocked during an asynchronous write that extends
+/// a file. Older kernels make one without `O_DIRECT` synchronous, and only the function in which it sleeps shows that.
+pub fn may_await_answer(thread: u32) -> bool {
+    match ThreadState::of(&directory(thread)) {
+        ThreadState::Runnable => false,
+        ThreadState::Blocked => true,
+        ThreadState::Asleep => read(thread, "wchan").is_ok_and(|function| {
+            function == "0" || function.contains("request_wait_answer") || function.contains("fuse_")
+        }),
+    }
 }
 
 /// Whether this process may inspect a thread that is waiting for its request.

@@ -126,7 +126,7 @@ impl Received<'_> {
                 memory.length(write).is_some_and(|length| self.may_be_part(memory, write, length))
                     && memory.is_to(write, self.header.node)
             }),
-            (_, Some(_)) => caller::is_blocked(self.header.pid),
+            (_, Some(_)) => caller::may_await_answer(self.header.pid),
             _ => false,
         };
         // Nor is a synchronous write of a 32-bit process, or one through another file system.
