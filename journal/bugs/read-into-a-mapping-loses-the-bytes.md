@@ -27,6 +27,7 @@ a fifth of a drop's time: another host's read behind 64 MiB of stored zeros took
 - if a hidden or asynchronous read is still pinning its buffer when the hold ends. One thread that filled 32 MiB beside another host's constant reads
   lost a few pages in 3 runs of 16, and used to in most runs. With four threads, most runs still lose pages;
 - if such a read begins in the pause after a needless hold, or stalls for over 5 s with a buffer that was already modified;
+- if it waits for a lease for over 1 s, or for 20 ms if it reads the mapped file itself. It may then be waiting for the drop;
 - for any such read before Linux 6.16, which can drop a page before its write-back has been answered.
 
 Refusing every read that overlaps a drop would fail unrelated programs.

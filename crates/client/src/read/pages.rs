@@ -154,6 +154,20 @@ impl Client {
         self.core.inodes.invalidator.drop_pages(inode, true);
     }
 
+    /// Whether a read of the file would wait for no other host, and for no drop.
+    pub fn may_read_at_once(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| {
+            let state = inode.state.lock();
+            let has_lease = state.allows(Want::Read) && !state.is_mode_ending();
+            // A request that was sent before the lease came now waits for that lease's recall.
+            let awaits_meta = state.acquirers > 0 || state.locating_readers > 0;
+            has_lease
+                && !awaits_meta
+                && !state.may_miss_stores()
+                && !state.write_backs.has_unapplied_answers()
+        })
+    }
+
     /// Whether every page of the file is sure to be current.
     pub fn has_current_pages(&self, inode: InodeId) -> bool {
         let is_valid = self.core.inodes.get(inode).is_some_and(|inode| inode.session.is_valid());

@@ -8,6 +8,7 @@ use crate::fuse::abi::InHeader;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{caller, is_linux_at_least};
 use crate::kernel::baselines;
+use crate::kernel::pinned_pages::Unchanged;
 
 /// From this version on, a page stays in the cache until its write-back has been answered.
 const KEEPS_PAGES_IN_WRITE_BACK: (u32, u32) = (6, 16);
@@ -18,8 +19,8 @@ impl Adapter {
         let inode = self.nodes.inode(node);
         self.files.read_buffers.note_write_back();
         let known = self.baselines.of(inode, node, offset, pages.len());
-        let unchanged_pages = baselines::count_unchanged(&known, pages, &self.pinned_pages.read_ends());
-        let filled = self.hold_for_reads(inode, node, offset, pages, unchanged_pages);
+        let unchanged = baselines::find_unchanged(&known, pages, &self.pinned_pages.read_ends());
+        let filled = self.hold_for_reads(inode, node, offset, pages, unchanged);
         let pages = filled.as_deref().unwrap_or(pages);
         let stored = pages.to_vec();
         let merge =
@@ -37,15 +38,19 @@ impl Adapter {
         node: u64,
         offset: u64,
         pages: &[u8],
-        unchanged_pages: usize,
+        unchanged: Unchanged,
     ) -> Option<Vec<u8>> {
-        let hold = self.pinned_pages.hold(inode, unchanged_pages)?;
+        let hold = self.pinned_pages.hold(inode, unchanged)?;
         if !is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
             return None;
         }
         // A read sends its request only once it has pinned all of its buffer, for which it may need more pages.
-        let has_admitted = unchanged_pages > 0 && self.client.finish_page_reads(inode);
-        hold.await_reads(|read| self.may_fill_unseen(read, inode), || self.client.has_current_pages(inode));
+        let has_admitted = unchanged.is_any && self.client.finish_page_reads(inode);
+        hold.await_reads(
+            |read| self.may_fill_unseen(read, inode),
+            |source| self.client.may_read_at_once(source),
+            || self.client.has_current_pages(inode),
+        );
         let mut filled = pages.to_vec();
         self.retrievals.refresh(&self.device, node, offset, &mut filled);
         if filled == pages {

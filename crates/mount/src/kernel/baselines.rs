@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use rustix::param::page_size;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pinned_pages::ReadEnd;
+use super::pinned_pages::{ReadEnd, Unchanged};
 use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};
 
 /// The longest number that programs store with one instruction.
@@ -369,14 +369,14 @@ pub fn merge(
         .try_for_each(|(baseline, (page, present))| baseline.merge(page, present, has_rivals))
 }
 
-/// How many of `pages` are as the kernel got them, or are so from the end of a read on. `read_ends` has the last bytes
+/// Finds the pages that are as the kernel got them, or are so from the end of a read on. `read_ends` has the last bytes
 /// of the latest reads.
-pub fn count_unchanged(baselines: &[Baseline], pages: &[u8], read_ends: &[ReadEnd]) -> usize {
-    let pairs = baselines.iter().zip(pages.chunks(page_size()));
-    let is_unchanged = |baseline: &Baseline, page| {
-        baseline.hash == Some(hash_of(page)) || baseline.is_unchanged_after(page, read_ends)
-    };
-    pairs.filter(|(baseline, page)| is_unchanged(baseline, page)).count()
+pub fn find_unchanged(baselines: &[Baseline], pages: &[u8], read_ends: &[ReadEnd]) -> Unchanged {
+    let pairs = || baselines.iter().zip(pages.chunks(page_size()));
+    let whole_pages = pairs().filter(|(baseline, page)| baseline.hash == Some(hash_of(page))).count();
+    let is_any =
+        whole_pages > 0 || pairs().any(|(baseline, page)| baseline.is_unchanged_after(page, read_ends));
+    Unchanged { whole_pages, is_any }
 }
 
 impl Baseline {

@@ -20,15 +20,18 @@ use rustix::param::page_size;
 
 use crate::fuse::abi::InHeader;
 
-/// Longer than a chain's failover. There must be a limit, since a read can itself be waiting for the drop.
+/// Longer than a chain's failover.
 const MAX_HOLD: Duration = Duration::from_secs(5);
+/// A read that has no lease may be waiting for another host's drop, which is held for a read that waits for this one. If
+/// it is of the same file, or no page is unchanged, it is not waited for once it is slow.
+const MAX_HOLD_FOR_LEASE: Duration = Duration::from_secs(1);
 /// After a needless hold, the file's write-backs are not held for this many times as long. A drop sends one for each page.
 const PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// A read that ended this recently may have filled a page after the kernel sent its write-back.
 const MAX_ARRIVAL_DELAY: Duration = Duration::from_millis(50);
 /// Most reads have ended by then, and need no inspection.
-const INSPECT_AFTER: Duration = Duration::from_millis(20);
+const SLOW_AFTER: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A reply whose thread is seen to be blocked this often in a row is waiting for a page.
 const BLOCKED_POLLS: u32 = 4;
@@ -73,11 +76,19 @@ pub struct PinnedRead {
     request: u64,
 }
 
+/// What a write-back has of unchanged pages.
+#[derive(Clone, Copy)]
+pub struct Unchanged {
+    pub whole_pages: usize,
+    /// Also true for a page of which a read has filled only the start.
+    pub is_any: bool,
+}
+
 /// One held write-back.
 pub struct Hold<'pages> {
     pages: &'pages PinnedPages,
     inode: InodeId,
-    unchanged_pages: usize,
+    unchanged: Unchanged,
     began: Instant,
 }
 
@@ -93,19 +104,19 @@ impl PinnedPages {
     }
 
     /// Call for each write-back. Returns `None` if it is not to be held.
-    pub fn hold(&self, inode: InodeId, unchanged_pages: usize) -> Option<Hold<'_>> {
+    pub fn hold(&self, inode: InodeId, unchanged: Unchanged) -> Option<Hold<'_>> {
         let (table, now) = (&mut *self.0.lock(), Instant::now());
         let mut may_be_filled = table.last_ended.is_some_and(|ended| now - ended < MAX_ARRIVAL_DELAY);
         for read in table.reads.values_mut() {
             match read.passed_by.get_mut(&inode) {
-                Some(outlasted) => outlasted.iter_mut().for_each(|pages| *pages += unchanged_pages),
+                Some(outlasted) => outlasted.iter_mut().for_each(|pages| *pages += unchanged.whole_pages),
                 None => may_be_filled = true,
             }
         }
         table.pauses.retain(|_, until| now < *until);
-        let is_paused = table.pauses.contains_key(&(inode, unchanged_pages > 0));
-        let is_wanted = !is_paused && (may_be_filled || unchanged_pages > 0);
-        is_wanted.then_some(Hold { pages: self, inode, unchanged_pages, began: now })
+        let is_paused = table.pauses.contains_key(&(inode, unchanged.is_any));
+        let is_wanted = !is_paused && (may_be_filled || unchanged.is_any);
+        is_wanted.then_some(Hold { pages: self, inode, unchanged, began: now })
     }
 }
 
@@ -138,28 +149,43 @@ impl Drop for PinnedRead {
 impl Hold<'_> {
     /// Waits until the reads that are now in progress have filled their buffers, or `may_wait` no longer holds. A slow
     /// read is waited for only if `is_at_risk` says so.
-    pub fn await_reads(&self, is_at_risk: impl Fn(InHeader) -> bool, may_wait: impl Fn() -> bool) {
+    pub fn await_reads(
+        &self,
+        is_at_risk: impl Fn(InHeader) -> bool,
+        has_lease: impl Fn(InodeId) -> bool,
+        may_wait: impl Fn() -> bool,
+    ) {
         let requests = Vec::from_iter(self.pages.0.lock().reads.keys().copied());
         for request in requests {
-            let (mut is_inspected, mut times_blocked) = (false, 0);
+            let (mut is_inspected, mut times_blocked, mut leased_at) = (false, 0, self.began);
             while let Some((header, replier)) = self.awaited(request) {
                 // After the copy, the kernel locks each page to mark it as modified, and the drop has one of them locked.
                 // For an asynchronous read, it does that in the thread that replies.
                 times_blocked =
                     if replier.as_deref().is_some_and(is_blocked) { times_blocked + 1 } else { 0 };
+                if has_lease(InodeId(header.node)) {
+                    leased_at = Instant::now();
+                }
                 let is_over = self.began.elapsed() > MAX_HOLD || !may_wait();
-                let is_slow = is_over || self.began.elapsed() > INSPECT_AFTER;
+                let is_slow = is_over || self.began.elapsed() > SLOW_AFTER;
                 if times_blocked == BLOCKED_POLLS
                     || is_slow && !std::mem::replace(&mut is_inspected, true) && !is_at_risk(header)
                 {
                     self.pass(request, None);
                 } else if is_over {
-                    self.pass(request, Some(self.unchanged_pages));
+                    self.pass(request, Some(self.unchanged.whole_pages));
+                } else if leased_at.elapsed() > self.max_wait_for_lease(InodeId(header.node)) {
+                    self.pass(request, None);
                 } else {
                     std::thread::sleep(POLL_INTERVAL);
                 }
             }
         }
+    }
+
+    fn max_wait_for_lease(&self, source: InodeId) -> Duration {
+        let is_likely = self.unchanged.is_any && source != self.inode;
+        if is_likely { MAX_HOLD_FOR_LEASE } else { SLOW_AFTER }
     }
 
     fn awaited(&self, request: u64) -> Option<(InHeader, Option<Arc<Path>>)> {
@@ -178,7 +204,7 @@ impl Hold<'_> {
     /// Call if no read has changed the pages.
     pub fn note_needless(self) {
         let until = Instant::now() + MAX_PAUSE.min(self.began.elapsed() * PAUSE_FACTOR);
-        self.pages.0.lock().pauses.insert((self.inode, self.unchanged_pages > 0), until);
+        self.pages.0.lock().pauses.insert((self.inode, self.unchanged.is_any), until);
     }
 }
 
