@@ -156,6 +156,16 @@ def test_another_hosts_write_replaces_a_value_that_was_stored_before_it(lab, age
         expect(outcomes == [None, number(256)], f"msync and a read give {outcomes}")
 
 
+def test_a_write_from_a_host_that_maps_the_file_does_not_wait_long_for_another_hosts_stores(lab):
+    lab.up()
+    _, mapping, theirs = mapped_by_one_host(lab, "old")
+    Mapping(theirs, 4 * PAGE).load(0, 1)
+    mapping.store(0, number(1))
+    outcome = attempt(os.pwrite, theirs, number(256), 3 * PAGE, seconds=15)
+    expect(outcome == 8, f"the write gives {outcome}")
+    assert os.pread(theirs, 8, 0) == number(1)
+
+
 @pytest.mark.parametrize("age", ["new", "old"])
 def test_two_hosts_stores_to_one_word_never_mix(lab, age):
     lab.up()
@@ -295,6 +305,17 @@ def test_a_host_with_modified_pages_can_truncate_the_file(lab):
     mapping.sync()
     found = os.pread(theirs, 4 * PAGE, 0)
     expect(found == b"s" * (PAGE + 1), f"the file has {summary(found)}")
+
+
+def test_a_hidden_caller_with_modified_pages_can_truncate_the_file_to_its_size(lab):
+    lab.up(hidden_callers=True)
+    ours, mapping, theirs = mapped_by_one_host(lab, "new")
+    mapping.store(0, b"s" * 4 * PAGE)
+    outcome = attempt(os.ftruncate, ours, 4 * PAGE, seconds=30)
+    expect(outcome is None, f"the truncate gives {outcome}")
+    mapping.unmap()
+    found = os.pread(theirs, 4 * PAGE, 0)
+    expect(found == b"s" * 4 * PAGE, f"the file has {summary(found)}")
 
 
 def test_a_write_back_keeps_the_footer_that_another_host_has_replaced(lab):
@@ -451,6 +472,22 @@ def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, call
 def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
+
+
+def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
+    lab.up(hidden_callers=True)
+    write_file(lab.path(0, "file"), bytes(PAGE))
+
+    def work(worker):
+        descriptor = opened(lab.path(worker % 2, "file"))
+        mapping = Mapping(descriptor, PAGE)
+        for count in range(1, 101):
+            mapping.store(64 * worker, number(count))
+            assert os.pread(descriptor, 8, 64 * worker) == number(count)
+            time.sleep(0.01)
+
+    calls = [in_process(work, worker) for worker in range(4)]
+    expect(all(call.outcome(40) is None for call in calls), "the calls take for ever, or fail")
 
 
 def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):

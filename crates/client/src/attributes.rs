@@ -313,21 +313,18 @@ impl Core {
                 return Ok(present);
             }
         }
-        let truncates = u32::from(changes.size.is_some());
-        inode.state.lock().pages.truncates += truncates;
         let outcome = self.apply_changes(inode, file, changes);
-        if truncates > 0 && outcome.is_ok() {
+        if changes.size.is_some() && outcome.is_ok() {
             self.own_for_write_backs(inode);
             // Also after a shrink, so that no follower is still about to give its kernel an older, larger size.
             self.announce_size(inode, &mut inode.state.lock(), None);
         }
-        inode.state.lock().pages.truncates -= truncates;
         outcome
     }
 
     /// The kernel holds write-backs up until a truncate returns. Those of an unfinished drop are then answered at once,
     /// so other hosts' reads must wait for them. If this fails, the write-backs ask again and report the error.
-    fn own_for_write_backs(&self, inode: &Arc<Inode>) {
+    pub fn own_for_write_backs(&self, inode: &Arc<Inode>) {
         if self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().writable_opens > 0 {
             // A recall of the truncate's cached lease would wait for the drop.
             let release = self.release_early(inode, false, true);

@@ -80,7 +80,7 @@ pub(crate) struct Pages {
     /// Until then ownership is not asked for.
     unowned_until: Moment,
     /// The calls in progress that change the file's size.
-    pub truncates: u32,
+    truncates: u32,
 }
 
 impl Pages {
@@ -152,6 +152,19 @@ impl Client {
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
     pub fn drop_stale_pages(&self, inode: InodeId) {
         self.core.inodes.invalidator.drop_pages(inode, true);
+    }
+
+    /// Runs `serve` for a truncate, during which the kernel writes no page back. A drop cannot finish then, whatever
+    /// `serve` makes of the truncate, so no lease waits long for one.
+    pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
+        let Ok(inode) = self.core.inode(inode) else { return serve() };
+        inode.state.lock().pages.truncates += 1;
+        let outcome = serve();
+        if !inode.state.lock().covers_pages() {
+            self.core.own_for_write_backs(&inode);
+        }
+        inode.state.lock().pages.truncates -= 1;
+        outcome
     }
 
     /// Whether a read of the file would wait for no other host, and for no drop.

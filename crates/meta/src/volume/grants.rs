@@ -246,6 +246,11 @@ impl Volume {
             LeaseMode::Owned(_) => true,
         };
         if hold.mode_recalled {
+            // The client gives its lease back only once nobody else can read, and the call that recalled it may come
+            // from another reader.
+            if want == Want::WriteBack {
+                self.recall(inode, Right::MODES, Some(client))?;
+            }
             return Err(AttemptError::Wait(inode));
         }
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {

@@ -72,7 +72,7 @@ impl Adapter {
             }
             _ => Ok(None),
         };
-        let mut changes = AttributeChanges {
+        let changes = AttributeChanges {
             permissions: has(set::MODE).then_some((request.mode & 0o7777) as u16),
             uid: has(set::UID).then_some(request.uid),
             gid: has(set::GID).then_some(request.gid),
@@ -86,12 +86,13 @@ impl Adapter {
             }),
             if_owned_by: None,
         };
-        if has(set::HANDLE) {
-            changes = self.check_truncate(node, header, changes)?;
-        }
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = if has(set::SIZE) {
-            self.client.setattr(InodeId(header.node), handle, changes).errno()?
+            self.client.while_truncating(InodeId(header.node), || {
+                let changes =
+                    if handle.is_some() { self.check_truncate(node, header, changes)? } else { changes };
+                self.client.setattr(InodeId(header.node), handle, changes).errno()
+            })?
         } else {
             self.change_if_permitted(node, header, changes)?
         };
