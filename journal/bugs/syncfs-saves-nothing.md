@@ -1,23 +1,27 @@
-# `syncfs` succeeds and saves nothing, unless the mount has `--syncfs`
+# `syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`
 
 **Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
-**How it showed.** A file was written and left open, `syncfs` returned 0, and the host died. The file was empty. `sync -f` and `sync` do the same.
+**How it showed.** A file was written and left open, `syncfs` returned 0, and the host died. The file was empty. `sync -f` and `sync` did the same.
 
 **Cause.** `fuse_sync_fs` in the kernel's `fs/fuse/inode.c` returns 0 at once unless `fc->sync_fs` is set. It is set for virtiofs and, from Linux 6.18, for mounts of the type `fuseblk`.
 
-**Fix.** With `--syncfs`, the mount has that type, on an empty loop device. It answers by writing back mapped pages and syncing every file, and fails while any file has an error that no sync has reported.
+**Fix.** A writable mount has that type, on an empty loop device, wherever it can. It answers by writing back mapped pages and syncing every file, and fails while any file has an error that no sync has reported.
+Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a plain mount.
 
-That is not the default, because `fuseblk` brings a hang. Whoever drops the last reference to such a mount waits for the answer to `FUSE_DESTROY`, and cannot be killed. On Linux 7.3 this hung:
+`fuseblk` brings a danger. Whoever drops the last reference to such a mount waits for the answer to `FUSE_DESTROY`, and cannot be killed. On Linux 7.3 three things hung, and no longer do:
 
-- the supervisor, when it unmounted while nobody served;
-- a mount's process that was killed as the last in its mount namespace, for ever;
-- `umount --lazy`, while a restarted serving process waited for the cluster.
+| What hung | What prevents it |
+|---|---|
+| The supervisor, when it unmounted while nobody served | It keeps a descriptor of the mount until it exits |
+| A mount's process that was killed as the last in its mount namespace | Each process keeps a descriptor of the namespace |
+| `umount`, while a restarted serving process waited for the cluster | The supervisor keeps a detached copy of the mount until that process serves |
 
-The mount now avoids the first two, by keeping descriptors of itself and of its namespace until it exits. The third remains, and `umount -f` ends it.
+**Still open** before Linux 6.18, without root, and without a loop device, as in most containers. The mount then logs a warning. Only giving up write-behind would help there.
+A page that the mount kept dirty would tell it of a `syncfs`, but the call does not wait for that page: `sync_inodes_sb` returns at once for a file system with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets.
+`FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 
-**Still open** without the flag, and so before Linux 6.18, without root and without a loop device. Only giving up write-behind would help there.
+**Cost.** Each mount uses a loop device, and has that device's number. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits for one that is frozen, unless it has `-f`.
+The previous release's `catena remount` does not find such a mount, so [roll it back first](../../docs/install.md#installing-another-release).
 
-**Cost.** With the flag, a host-wide `sync` waits during an outage, and the previous release's `catena remount` does not find the mount.
-
-**Test.** `test_syncfs_saves_an_open_files_writes_or_fails` in `testing/regressions/test_write_guarantees.py` is expected to fail. The four tests after it use the flag.
+**Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` is expected to fail. The five tests after it cover the fix.

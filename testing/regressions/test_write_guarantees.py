@@ -7,6 +7,7 @@ import select
 import signal
 import tarfile
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -29,6 +30,7 @@ from harness import (
 )
 
 PUNCH_HOLE, KEEP_SIZE = 2, 1
+MS_BIND = 4096
 
 
 def take_turns(descriptors):
@@ -79,7 +81,9 @@ def test_only_the_host_that_failed_sees_an_error(lab):
 
 
 @known_issue("syncfs-saves-nothing")
-def test_syncfs_saves_an_open_files_writes_or_fails(lab):
+def test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device(lab):
+    if os.path.exists("/dev/loop-control"):
+        checked(libc.mount(b"/dev/null", b"/dev/loop-control", None, MS_BIND, None))
     lab.up()
     here, there = lab.paths("checkpoint")
     descriptor, data = os.open(here, os.O_WRONLY | os.O_CREAT), os.urandom(MIB)
@@ -95,11 +99,11 @@ def up_with_syncfs(lab):
         pytest.skip("the kernel passes syncfs on to no FUSE mount")
     if not os.access("/dev/loop-control", os.W_OK):
         pytest.skip("there are no loop devices")
-    os.environ["CATENA_SYNCFS"] = "true"
     lab.up()
+    assert " - fuseblk.catena catena " in Path("/proc/self/mountinfo").read_text()
 
 
-def test_syncfs_saves_writes_and_stores_on_a_mount_that_asks_for_it(lab):
+def test_syncfs_saves_writes_and_stores(lab):
     up_with_syncfs(lab)
     write_file(lab.path(0, "mapped"), b"old")
     descriptor, data = os.open(lab.path(0, "written"), os.O_WRONLY | os.O_CREAT), os.urandom(5 * MIB)
@@ -130,6 +134,20 @@ def test_a_mount_for_syncfs_stops_although_nobody_serves_it(lab):
     lab.do("crash", "mount-0")
     signal.pidfd_send_signal(supervisor, signal.SIGTERM)
     expect(select.select([supervisor], [], [], 20)[0], "the supervisor does not exit")
+
+
+def test_a_mount_for_syncfs_is_unmounted_although_nobody_serves_it(lab):
+    up_with_syncfs(lab)
+    supervisor, point = os.pidfd_open(lab.supervisor("mount-0")), bytes(lab.path(0))
+    serving = lab.pid("mount-0")
+    lab.do("cut", "mount-0")
+    lab.do("crash", "mount-0")
+    children = Path("/proc/{0}/task/{0}/children".format(lab.supervisor("mount-0")))
+    wait_until(lambda: set(children.read_text().split()) - {str(serving)}, "a new process starts")
+    unmounted = attempt(libc.umount2, point, 0)
+    expect(unmounted == 0, f"umount gives {unmounted}")
+    lab.do("heal", "mount-0")
+    expect(select.select([supervisor], [], [], 30)[0], "the supervisor does not exit")
 
 
 def test_a_mount_for_syncfs_can_be_killed_as_the_last_in_its_namespace(lab):

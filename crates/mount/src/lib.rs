@@ -48,9 +48,10 @@ pub struct Config {
     /// Refuse every change
     #[arg(long)]
     pub read_only: bool,
-    /// Have `syncfs` and `sync` make this host's writes durable. Without this they save nothing. It needs root, a loop
-    /// device and Linux 6.18, and the mount's type becomes fuseblk.catena
-    #[arg(long, env = "CATENA_SYNCFS")]
+    /// Mount with the type fuseblk.catena where that is possible, which takes root, a loop device and Linux 6.18. Otherwise
+    /// `syncfs` and `sync` save nothing
+    #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub syncfs: bool,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
@@ -84,9 +85,6 @@ pub struct Config {
 ///
 /// This runs the calling program again, with the same arguments, and that process must call this function too.
 pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyhow::Result<()> {
-    if config.syncfs {
-        fuse::prepare_for_syncfs()?;
-    }
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),
         Err(_) if std::env::var_os(STAGE_VARIABLE).is_some() => supervisor::succeed(|| on_ready(true)),
@@ -94,7 +92,7 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
             if !config.allow_split_calls {
                 fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
             }
-            supervisor::run(&config.mount_point, config.pid_file, || on_ready(false))
+            supervisor::run(&config.mount_point, config.pid_file, config.syncfs, || on_ready(false))
         }
     }
 }

@@ -172,7 +172,9 @@ fn the_read_ahead_setting_is_put_back(hosts: &Hosts) {
     let [here, there] = hosts.paths("window");
     open(&there).set_len(64 * MIB as u64).unwrap();
     let device = fs::metadata(&here).unwrap().dev();
-    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", libc::major(device), libc::minor(device));
+    let (major, minor) = (libc::major(device), libc::minor(device));
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    let setting = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
     if lacks(OpenOptions::new().write(true).open(&setting).is_ok(), "a writable /sys") {
         return;
     }

@@ -1,16 +1,21 @@
-//! What a mount of the type `fuseblk` needs. It is the only type to which the kernel passes `syncfs` on.
+//! What a mount of the type `fuseblk` needs. Up to Linux 7.3 at least, it is the only type to which the kernel passes `syncfs` on.
 //!
 //! Such a mount names a block device, which the kernel never reads. Its other difference is a danger: whoever drops the
 //! last reference to the mount waits, unkillably, for the answer to a `DESTROY` request. That must never be a process of
-//! the mount itself while it has `/dev/fuse` open.
+//! the mount itself while it has `/dev/fuse` open, and should be nobody while no process serves.
 
 use std::fs::File;
 use std::io::Error;
-use std::os::fd::AsRawFd;
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::fs::{CWD, MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 const MIN_KERNEL: (u32, u32) = (6, 18);
 /// From `linux/loop.h`.
@@ -26,17 +31,15 @@ const MAX_ATTEMPTS: usize = 100;
 
 /// An empty loop device, which the kernel frees once it is neither open nor mounted.
 pub(super) struct LoopDevice {
-    pub path: PathBuf,
+    path: PathBuf,
     _open: File,
 }
 
 impl LoopDevice {
-    pub fn new() -> Result<Self> {
+    fn new() -> Result<Self> {
         let open = |path: &Path| {
             let opened = File::options().read(true).write(true).open(path);
-            opened.with_context(|| {
-                format!("--syncfs needs root and a loop device: cannot open {}", path.display())
-            })
+            opened.with_context(|| format!("cannot open {}", path.display()))
         };
         let (control, empty) =
             (open(Path::new("/dev/loop-control"))?, memfd_create("catena", MemfdFlags::CLOEXEC)?);
@@ -57,17 +60,64 @@ impl LoopDevice {
         }
         bail!("every loop device that the kernel offers is in use")
     }
+
+    /// Runs `mount` where the relative path `name` leads to the device. The kernel's tables show a mount's source as it was
+    /// given, and `mount -a` looks there for the name that /etc/fstab has.
+    pub fn named(&self, name: &str, mount: impl FnOnce() -> rustix::io::Result<()> + Send) -> Result<()> {
+        let directory =
+            self.path.with_extension(format!("catena-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()));
+        std::fs::DirBuilder::new()
+            .mode(0o700)
+            .create(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let in_directory = || {
+            // SAFETY: only the working directory is unshared, and no descriptor.
+            unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+            rustix::process::chdir(&directory)?;
+            rustix::fs::symlink(&self.path, name)?;
+            Ok(mount()?)
+        };
+        let outcome = std::thread::scope(|scope| {
+            std::thread::Builder::new()
+                .spawn_scoped(scope, in_directory)?
+                .join()
+                .expect("mounting does not panic")
+        });
+        let _ = std::fs::remove_dir_all(&directory);
+        outcome
+    }
 }
 
-/// For the supervisor and for each serving process.
-pub fn prepare_for_syncfs() -> Result<()> {
+/// Call before the first serving process starts.
+pub(super) fn prepare() -> Result<LoopDevice> {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    ensure!(
-        super::is_linux_at_least(MIN_KERNEL),
-        "--syncfs needs Linux 6.18 or later, and this is {release}"
-    );
-    // The last process of a mount namespace otherwise unmounts before the kernel has closed its files.
-    hold_until_exit(Path::new("/proc/self/ns/mnt")).context("cannot open the mount namespace")
+    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().ok());
+    let version = numbers.next().flatten().zip(numbers.next().flatten());
+    ensure!(version >= Some(MIN_KERNEL), "that needs Linux 6.18 or later, and this is {release}");
+    let device = LoopDevice::new()?;
+    // The last process of a mount namespace otherwise unmounts before the kernel has closed its files. The serving
+    // processes inherit this descriptor, whatever their release.
+    let namespace = rustix::fs::open("/proc/self/ns/mnt", OFlags::PATH, Mode::empty());
+    std::mem::forget(namespace.context("cannot open the mount namespace")?);
+    Ok(device)
+}
+
+/// Keeps anyone else's reference to the mount from being the last, without making the mount busy. Unless it is released, it
+/// lasts until this process exits.
+pub struct Reference(ManuallyDrop<OwnedFd>);
+
+impl Reference {
+    pub(super) fn to(path: &Path) -> Option<Self> {
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        open_tree(CWD, path, flags).ok().map(ManuallyDrop::new).map(Self)
+    }
+
+    /// Call only while a process serves. This may be the last reference, so another thread waits for the answer.
+    pub fn release(self) {
+        let _ = std::thread::Builder::new()
+            .name("release".into())
+            .spawn(move || drop(ManuallyDrop::into_inner(self.0)));
+    }
 }
 
 /// What an exiting process's descriptors keep mounted is unmounted after all of them have been closed.

@@ -18,11 +18,12 @@ use rustix::process::{getegid, geteuid};
 use serde::{Deserialize, Serialize};
 
 use super::ReadAheadSetting;
-use super::block_mount::{LoopDevice, hold_until_exit};
+use super::block_mount::{self, LoopDevice, Reference, hold_until_exit};
 use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
+const SOURCE: &str = "catena";
 const PLAIN_TYPE: &str = "fuse.catena";
 const BLOCK_TYPE: &str = "fuseblk.catena";
 /// The types that a mount may have in the kernel's tables.
@@ -36,6 +37,8 @@ pub struct DeviceNumber(pub u32, pub u32);
 pub struct MountPoint {
     path: PathBuf,
     descriptor: OwnedFd,
+    /// Or why the mount cannot have the type `fuseblk`.
+    block_device: Result<LoopDevice>,
 }
 
 /// Unmounts when dropped.
@@ -43,7 +46,7 @@ pub struct Mounted(Option<PathBuf>);
 
 impl MountPoint {
     /// Finds what would stop a mount before anyone waits for the cluster, and clears away a dead one.
-    pub fn prepare(path: &Path) -> Result<Self> {
+    pub fn prepare(path: &Path, syncfs: bool) -> Result<Self> {
         let descriptor = open_device()?;
         while path.metadata().is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::NOTCONN)) {
             tracing::info!("unmounting the dead mount on {}", path.display());
@@ -52,41 +55,50 @@ impl MountPoint {
         let path = path.canonicalize().with_context(|| format!("cannot mount on {}", path.display()))?;
         ensure!(!is_catena(&path), "Catena is already mounted on {}; unmount it first", path.display());
         ensure!(path.is_dir(), "cannot mount on {}: it is not a directory", path.display());
-        Ok(Self { path, descriptor })
+        let block_device = if syncfs { block_mount::prepare() } else { Err(anyhow!("--syncfs is false")) };
+        Ok(Self { path, descriptor, block_device })
     }
 
     /// The kernel may have a lower limit than `max_request_bytes`.
-    pub fn mount(self, read_only: bool, syncfs: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
+    pub fn mount(self, read_only: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
         let page_limit = raise_page_limit().min(max_request_bytes / rustix::param::page_size());
         let options = format!("default_permissions,max_read={MAX_DATA_BYTES}");
-        let block_device = syncfs.then(LoopDevice::new).transpose()?;
-        let descriptor = match self.mount_directly(&options, read_only, block_device.as_ref()) {
+        // A read-only mount has nothing to sync.
+        let as_block = (!read_only).then(|| self.mount_as_block(&options));
+        let mounted = match as_block {
+            Some(Ok(())) => Ok(()),
+            _ => self.mount_directly(PLAIN_TYPE, &options, read_only),
+        };
+        let descriptor = match mounted {
             Ok(()) => Ok(self.descriptor),
-            Err(Errno::PERM | Errno::ACCESS) if !syncfs => {
-                mount_through_helper(&self.path, &options, read_only)
-            }
+            Err(Errno::PERM | Errno::ACCESS) => mount_through_helper(&self.path, &options, read_only),
             Err(error) => Err(error.into()),
         };
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
         let mounted = Mounted(Some(self.path));
-        Ok((Device::negotiate(descriptor, page_limit)?, mounted))
+        let device = Device::negotiate(descriptor, page_limit)?;
+        if let Some(Err(error)) = as_block {
+            tracing::warn!(
+                "syncfs and sync will save nothing, as the mount cannot have the type fuseblk: {error:#}"
+            );
+        }
+        Ok((device, mounted))
     }
 
-    fn mount_directly(
-        &self,
-        options: &str,
-        read_only: bool,
-        block_device: Option<&LoopDevice>,
-    ) -> rustix::io::Result<()> {
+    fn mount_as_block(&self, options: &str) -> Result<()> {
+        let device = self.block_device.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        let options = format!("{options},blksize={}", rustix::param::page_size());
+        device.named(SOURCE, || self.mount_directly(BLOCK_TYPE, &options, false))
+    }
+
+    fn mount_directly(&self, kind: &str, options: &str, read_only: bool) -> rustix::io::Result<()> {
         let (descriptor, uid, gid) = (self.descriptor.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
         let data =
             format!("{options},allow_other,fd={descriptor},rootmode=40000,user_id={uid},group_id={gid}");
         let data = CString::new(data).map_err(|_| Errno::INVAL)?;
         let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
         flags.set(MountFlags::RDONLY, read_only);
-        let (source, kind) =
-            block_device.map_or((Path::new("catena"), PLAIN_TYPE), |it| (&it.path, BLOCK_TYPE));
-        rustix::mount::mount(source, &self.path, kind, flags, data.as_c_str())
+        rustix::mount::mount(SOURCE, &self.path, kind, flags, data.as_c_str())
     }
 }
 
@@ -113,6 +125,11 @@ impl Mounted {
             )
         };
         self.device_number().and_then(ReadAheadSetting::open).inspect_err(complain).ok()
+    }
+
+    /// For as long as no process serves, so that no `umount` waits for one. A plain mount needs none.
+    pub fn reference(&self) -> Option<Reference> {
+        self.0.as_deref().filter(|path| is_mounted_as(path, BLOCK_TYPE)).and_then(Reference::to)
     }
 
     /// Someone else has unmounted it, and another file system may be there by now.

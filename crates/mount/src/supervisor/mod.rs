@@ -35,7 +35,7 @@ use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::Succession;
 use self::watchdog::Watchdog;
-use crate::fuse::{Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, slots};
+use crate::fuse::{Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, Reference, slots};
 
 /// The signals that unmount.
 pub const STOP_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
@@ -48,8 +48,8 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Mounts, calls `on_ready`, and keeps a serving process running until the file system is unmounted or a signal
 /// arrives.
-pub fn run(path: &Path, pid_file: Option<PathBuf>, on_ready: impl FnOnce()) -> Result<()> {
-    let mount_point = MountPoint::prepare(path)?;
+pub fn run(path: &Path, pid_file: Option<PathBuf>, syncfs: bool, on_ready: impl FnOnce()) -> Result<()> {
+    let mount_point = MountPoint::prepare(path, syncfs)?;
     let mut supervisor = Supervisor::new(pid_file, RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
@@ -128,7 +128,7 @@ struct Mount {
 impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
-        let (device, mounted) = mount_point.mount(options.read_only, options.syncfs, request_bytes)?;
+        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
         let device_number = mounted.device_number()?;
         let listener = Listener::bind(device_number).context("cannot open the control socket")?;
         Ok(Self {
@@ -151,7 +151,6 @@ impl Mount {
             (old.cluster == new.cluster, "the cluster"),
             (old.subdir == new.subdir, "subdir"),
             (old.read_only == new.read_only, "read-only"),
-            (old.syncfs == new.syncfs, "syncfs"),
             (old.max_request_kib == new.max_request_kib, "max-request-kib"),
         ] {
             ensure!(is_same, "{name} cannot change while mounted; unmount, and mount again");
@@ -323,6 +322,7 @@ impl Supervisor {
         mount.check_can_recover().with_context(|| failure.to_string())?;
         // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
         self.watchdog.take().inspect(Watchdog::drop_pages);
+        let reference = mount.mounted.as_ref().and_then(Mounted::reference);
         while !self.is_stopping {
             let Some(pause) = self.backoff.next_pause(Instant::now()) else {
                 return Err(
@@ -335,6 +335,7 @@ impl Supervisor {
             std::thread::sleep(pause);
             let Err(error) = self.start_again(process, mount) else {
                 tracing::info!("the serving process has been restarted");
+                reference.into_iter().for_each(Reference::release);
                 break;
             };
             process.end();

@@ -99,8 +99,6 @@ pub struct MountOptions {
     pub subdir: PathBuf,
     pub read_only: bool,
     pub max_request_kib: Option<u32>,
-    #[serde(default)]
-    pub syncfs: bool,
 }
 
 /// What a supervisor knows about its mount, and the one that replaces it needs.
