@@ -11,7 +11,7 @@ and so were the writes of a second client in one Python process.
 has dropped writes, and those calls fail on every host until one sync has reported it or the file is emptied. An owner keeps its lease after a sync, so its death alone does not show that anything was lost.
 Failing in that case too would have failed the rename of every checkpoint whose writer died after syncing it. So an owner now tells meta before its first write after a commit.
 
-**Cost.** [A healthy host can get `EIO`](healthy-host-hears-of-another-hosts-loss.md) because another has failed, though [a log's appenders do not](dead-host-failed-unrelated-syncs.md).
+**Cost.** [A healthy host can get `EIO`](healthy-host-hears-of-another-hosts-loss.md) because another has failed, though [a log's appenders do not](appenders-sync-hid-lost-appends.md).
 An owner's first buffered write after a sync, or after the host's own periodic commit, waits for one commit at meta, so it also waits while meta is out of reach. Synchronous writes and stores to a mapping do not. `fsync` of a shared file makes one more call,
 and waits for other hosts' buffered writes, or for their leases to end. Three new requests in protocol 8, and a new record at format level 4. At level 3 a new meta leader forgets the losses, and reports one
 for any owner that dies before its next commit. A client of protocol 7 is not told of other hosts' losses.

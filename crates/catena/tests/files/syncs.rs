@@ -107,6 +107,18 @@ fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported
 }
 
 #[test]
+fn an_owner_clears_a_loss_by_emptying_a_file_that_is_empty_already() {
+    let cluster = Cluster::up();
+    let [writer, other] = cluster.clients();
+    File::open(&writer, "file").write(0, b"lost");
+    drop(writer);
+    let file = File::open(&other, "file");
+    other.fallocate(file.handle, 100, 1, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE).unwrap();
+    other.setattr(file.inode, None, AttributeChanges { size: Some(0), ..Default::default() }).unwrap();
+    rename(&other, "file").unwrap();
+}
+
+#[test]
 fn every_descriptor_that_is_open_reports_a_dead_hosts_writes_once() {
     let cluster = Cluster::up();
     let [writer, first, second, later] = cluster.clients();

@@ -329,7 +329,8 @@ impl Core {
         if !is_owner || size > catena_types::MAX_FILE_BYTES || (size < state.attributes.size && !only_grow) {
             return Ok(false);
         }
-        if state.missing_quota(&(size..size)).is_some() {
+        // Only meta can clear the dropped writes of a file that is emptied.
+        if size == 0 || state.missing_quota(&(size..size)).is_some() {
             return Ok(false);
         }
         let errors = state.errors.counts();

@@ -87,7 +87,13 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
     // An appender's sync may leave lost appends alone, unless they are all that can explain its failure.
     let clears = |sync: &Call| {
         is_whole_sync(history, sync) && (!appends(sync) || !sync.answered() && !was_struck(history, sync))
-            || matches!(sync.request, Request::Truncate { size: 0 }) && sync.answered()
+    };
+    // A hidden caller's `ftruncate` of a file that is empty already does nothing.
+    let is_emptied = |after, before| {
+        let answered = || on_file().filter(|it| it.answered());
+        let written = answered().filter(|it| it.writes() && it.start > after).map(|it| it.end).min();
+        let mut truncates = answered().filter(|it| matches!(it.request, Request::Truncate { size: 0 }));
+        written.is_some_and(|written| truncates.any(|it| it.start > written && it.end < before))
     };
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
@@ -108,6 +114,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
         is_meant(host, from)
             && from <= call.end
             && own().any(is_unsynced)
+            && !is_emptied(until, call.start)
             && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < deadline(sync))
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
@@ -298,6 +305,7 @@ mod tests {
             let lost = sketch.open_to_write(1, "file");
             sketch.through(lost, write(0, 8, 1), Reply::Done);
             sketch.hit(1);
+            sketch.call(2, "file", write(0, 8, 2), Reply::Done);
             sketch.call(2, "file", Request::Truncate { size: u64::from(!is_emptied) }, Reply::Done);
             let open = Request::Open(Mode { access: Access::Append, ..Mode::default() });
             let log = sketch.call(0, "file", open, Reply::Done).id;

@@ -96,7 +96,7 @@ fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
             let is_saved = it.is_frail && change.errno().is_none() && it.errno().is_none();
             let may_skip_report = || it.errno().is_none() && has_appended(it, calls);
             matches!(it.request, Request::Sync) && (!it.is_frail || is_saved) && !may_skip_report()
-                || empties(it) && it.errno().is_none() && !it.is_frail
+                || opens_to_empty(it) && it.errno().is_none() && !it.is_frail
         })
     };
     let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
@@ -134,8 +134,9 @@ fn has_appended(call: &Call, calls: &[Call]) -> bool {
     through_descriptor(call, calls).any(|it| matches!(it.request, Request::Append { .. }))
 }
 
-fn empties(call: &Call) -> bool {
-    matches!(call.request, Request::Truncate(0) | Request::Open(_, Opening { truncate: true, .. }))
+/// A `Truncate(0)` need not empty the file, since the first cell may lie at any offset.
+fn opens_to_empty(call: &Call) -> bool {
+    matches!(call.request, Request::Open(_, Opening { truncate: true, .. }))
 }
 
 /// Whether a sync says nothing of another host's change, because that may have been an append which was lost before the
@@ -152,7 +153,7 @@ fn may_ignore(sync: &Call, change: &Call, calls: &[Call]) -> bool {
 /// Whether the call is a write that certainly began inside the file, because its descriptor had written further.
 fn is_overwrite(change: &Call, calls: &[Call]) -> bool {
     let Request::Write { at, .. } = change.request else { return false };
-    let may_shorten = |it: &&Call| empties(it) || matches!(it.request, Request::Truncate(_));
+    let may_shorten = |it: &&Call| opens_to_empty(it) || matches!(it.request, Request::Truncate(_));
     through_descriptor(change, calls).any(|earlier| {
         let mut truncates = calls.iter().filter(may_shorten);
         matches!(&earlier.request, Request::Write { at: start, cells } if start + cells.len() > at)
@@ -180,7 +181,9 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
 /// may have reported the change's loss, or the file may have been emptied.
 fn is_synced(change: &Call, on_file: &[&Call], calls: &[Call]) -> bool {
-    let may_clear_error = |call: &Call| empties(call) || call.errno().is_some();
+    let may_clear_error = |call: &Call| {
+        opens_to_empty(call) || matches!(call.request, Request::Truncate(0)) || call.errno().is_some()
+    };
     let later = || on_file.iter().filter(|call| call.time.end > change.time.start);
     let syncs =
         later().filter(|call| matches!(call.request, Request::Sync) && call.time.start > change.time.end);

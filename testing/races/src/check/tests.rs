@@ -122,13 +122,14 @@ fn an_appenders_sync_covers_later_appends_and_every_overwrite() {
 
 #[test]
 fn emptying_a_file_clears_its_loss() {
-    let may_report = |size| {
+    let may_report = |truncate| {
         let lost = Call { is_frail: true, ..write(0, 0..1, 0, 1..3) };
         let report = call(1, 4..5, Request::Sync, Answer::Failed(libc::EIO));
-        let calls = [lost, call(1, 2..3, Request::Truncate(size), Answer::Done), report];
+        let open = Request::Open('a', Opening { truncate, ..Opening::default() });
+        let calls = [lost, call(1, 2..3, open, Answer::Done), report];
         may_report_a_loss(&calls[2], &calls)
     };
-    assert!(may_report(1) && !may_report(0));
+    assert!(may_report(false) && !may_report(true));
 }
 
 #[test]
