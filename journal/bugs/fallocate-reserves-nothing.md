@@ -6,15 +6,15 @@
 
 **Cause.** It only set the size. Space is taken by writes.
 
-**Fix.** The call fails with `ENOSPC` or `EDQUOT`, and changes nothing, unless the cluster and the quota have room for the holes in its range.
-Space is freed in the background, so it first waits until the free space has not grown for 4 s.
+**Fix.** Meta stores a *preallocation* for the holes in the range (`meta/src/volume/preallocations.rs`). It counts against the quota at once, and lets the file grow by that
+much whatever other files take. The call fails with `EDQUOT` or `ENOSPC`, and changes nothing, if the quota lacks room, or if the volume's preallocations together would
+exceed the cluster's free space. Below format level 4, and beyond 16,384 unwritten ranges in a volume, the call is checked but nothing is stored.
 
-It still reserves nothing: two calls can be promised the same space, and a later write can fail. The other answers are worse. After `EOPNOTSUPP`, glibc's
-`posix_fallocate` reads and writes one byte of every block, which can undo another host's write, and musl's and `fallocate -l` fail. Writing zeros would double
-a checkpoint's writes, and still reserve nothing on the drives, where every overwrite takes fresh space. A real reservation needs a stored count for each file,
-and a ledger for the cluster that all writers obey. That has not been built.
+**Nothing is held back on the drives**, so other files' writes can still fill them. Every write takes fresh space, on a chain that is chosen only then, and a rebuild can need any space that is free.
+The other answers are worse. After `EOPNOTSUPP`, glibc's `posix_fallocate` reads and writes one byte of every block, which can undo another host's write, and musl's and `fallocate -l` fail.
+Writing zeros would double a checkpoint's writes, and the overwrites would still need fresh space. A quota for each volume, with a sum below the cluster's capacity, closes the gap.
 
-**Cost.** One more request to meta for each call. A call that may lack room first syncs the file and takes ownership of it, to count its holes.
+**Cost.** One more commit in meta for each call that covers a hole. A refusal comes only after 4 s, because removed files are freed in the background.
 
-**Test.** `test_fallocate_does_not_promise_more_than_the_cluster_holds` and `test_fallocate_needs_quota_for_the_holes_in_its_range` in
-`testing/regressions/test_posix_gaps.py`, and for what remains `test_fallocate_does_not_promise_the_same_space_twice`.
+**Test.** The tests of `fallocate` in `testing/regressions/test_posix_gaps.py`, and for what remains
+`test_other_files_cannot_take_the_drive_space_that_fallocate_has_promised`.

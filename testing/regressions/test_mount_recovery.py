@@ -146,9 +146,9 @@ def test_open_files_survive_the_death_of_the_supervisor(lab):
     ):
         serving = lab.pid("mount-0")
         replace(serving)
+        wait_until(lambda: lab.pid("mount-0") != serving, "another process serves")  # noqa: B023
         found = attempt(os.pread, descriptor, 4, 0)
         expect(found == b"more", f"once the serving process is replaced too, a read gives {found!r}")
-        wait_until(lambda: lab.pid("mount-0") != serving, "another process serves")  # noqa: B023
         supervisor = replace_supervisor(lambda: lab.log("mount-0"), supervisor)
 
     os.pwrite(descriptor, b"last", 0)

@@ -52,12 +52,55 @@ def test_fallocate_needs_quota_for_the_holes_in_its_range(lab):
     expect(outcome == 0, f"just after a removal, the call gives {outcome!r}")
 
 
-@known_issue("fallocate-reserves-nothing")
-def test_fallocate_does_not_promise_the_same_space_twice(lab):
-    lab.up(mounts=1)
+@pytest.mark.parametrize("limit", ["quota", "drives"])
+def test_fallocate_does_not_promise_the_same_space_twice(lab, limit):
+    lab.up("--drive-gib=1", mounts=1)
+    if limit == "quota":
+        lab.admin("quota", "--bytes", "40M")
+    room = os.statvfs(lab.path(0, ""))
+    mib = room.f_bavail * room.f_frsize // MIB * 3 // 4
+    first, second = (os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT) for name in "ab")
+    outcomes = [allocate(file, 0, mib) for file in (first, first, second)]
+    refusal = errno.EDQUOT if limit == "quota" else errno.ENOSPC
+    expect(outcomes == [0, 0, refusal], f"calls for three quarters of the room give {outcomes}")
+    os.ftruncate(first, MIB)
+    expect(allocate(second, 0, mib) == 0, "a truncate does not give the space back")
+
+
+def fill(path):
+    """Writes until there is no more room, and returns how many MiB that took."""
+    descriptor, mib = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_SYNC), 0
+    while attempt(os.write, descriptor, os.urandom(MIB)) == MIB:
+        mib += 1
+    return mib
+
+
+@pytest.mark.parametrize("writers", [1, 2])
+@pytest.mark.parametrize("mode", [0, KEEP_SIZE])
+def test_other_files_cannot_take_the_quota_that_fallocate_has_promised(lab, mode, writers):
+    lab.up()
     lab.admin("quota", "--bytes", "40M")
-    outcomes = [allocate(os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT), 0, 32) for name in "ab"]
-    expect(outcomes != [0, 0], "64 MiB were promised under a quota of 40 MiB")
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    assert allocate(descriptor, 0, 32, mode) == 0
+    os.close(descriptor)
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    taken = fill(lab.path(1, "other"))
+    expect(taken <= 8, f"another file took {taken} MiB")
+    descriptors = [os.open(lab.path(host, "file"), os.O_WRONLY) for host in range(writers)]
+    for mib in range(32):
+        outcome = attempt(os.pwrite, descriptors[mib % writers], bytes(MIB), mib * MIB)
+        expect(outcome == MIB, f"the write at {mib} MiB gives {outcome!r}")
+    assert isinstance(attempt(os.pwrite, descriptors[0], bytes(8 * MIB), 32 * MIB), OSError)
+
+
+@known_issue("fallocate-reserves-nothing")
+def test_other_files_cannot_take_the_drive_space_that_fallocate_has_promised(lab):
+    lab.up("--drive-gib=1", mounts=1)
+    before = os.statvfs(lab.path(0, ""))
+    assert allocate(os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT), 0, 512) == 0
+    has_shrunk = eventually(lambda: os.statvfs(lab.path(0, "")).f_bavail < before.f_bavail * 3 // 4, 3)
+    expect(has_shrunk, "the space is still offered to other files")
 
 
 def lock_byte(descriptor, command, byte):

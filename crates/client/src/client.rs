@@ -212,7 +212,13 @@ impl Client {
 
     /// The capacity and free space of the volume that holds `inode`.
     pub fn statfs(&self, inode: InodeId) -> Result<Usage> {
-        let usage = self.core.volume_usage(inode)?;
+        let usage = match self.core.session(VolumeId::of(inode))?.ask(&Request::Usage) {
+            Ok(Reply::Usage(usage)) => usage,
+            Ok(_) => return Err(Error::unexpected_reply()),
+            // `df` always asks about the root, even if this client may not read the root volume.
+            Err(error) if error.is(meta::Error::Forbidden) => meta::Usage::default(),
+            Err(error) => return Err(error),
+        };
         let space = self.core.io.chunks.space();
         let (capacity_bytes, free_bytes) = match usage.quota.bytes {
             None => (space.capacity_bytes, space.free_bytes),
@@ -261,17 +267,6 @@ impl Client {
 }
 
 impl Core {
-    /// The size and the limits of the volume that holds `inode`.
-    pub fn volume_usage(self: &Arc<Self>, inode: InodeId) -> Result<meta::Usage> {
-        match self.session(VolumeId::of(inode))?.ask(&Request::Usage) {
-            Ok(Reply::Usage(usage)) => Ok(usage),
-            Ok(_) => Err(Error::unexpected_reply()),
-            // `df` always asks about the root, even if this client may not read the root volume.
-            Err(error) if error.is(meta::Error::Forbidden) => Ok(meta::Usage::default()),
-            Err(error) => Err(error),
-        }
-    }
-
     fn new(Prepared { config, endpoint, sessions, io }: Prepared, recovery: RecoveryTable) -> Self {
         let cache_mib = config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize);
         let bytes = |mib: usize| mib.saturating_mul(1 << 20);

@@ -75,6 +75,7 @@ impl Metrics {
             Commit(_)
             | Propose { .. }
             | RequestQuota { .. }
+            | Preallocate { .. }
             | Reserve { .. }
             | FinishWrite { .. }
             | Sync { .. }

@@ -40,6 +40,8 @@ pub enum Feature {
     StoredSilences,
     /// Meta stores how much a volume held when its quota was set, so that its chunks can be limited too.
     ChunkLimits,
+    /// Meta stores the space that `fallocate` has set aside.
+    Preallocations,
 }
 
 impl Feature {
@@ -49,7 +51,7 @@ impl Feature {
             Self::StoredGaps => FormatLevel(2),
             Self::Snapshots => FormatLevel(3),
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
-            Self::StoredSyncStates | Self::StoredSilences => FormatLevel(4),
+            Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
         }
     }
 }

@@ -351,6 +351,7 @@ fn may_interrupt(operation: &Operation) -> bool {
                 | OrderAppend { .. }
                 | OrderDirectAppend { .. }
                 | SetAttributes { .. }
+                | Preallocate { .. }
                 | Rename { .. }
                 | Link { .. }
                 | ClearDroppedWrites { .. }

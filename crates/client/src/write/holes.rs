@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{CHUNK_BYTES, Patch, Payload};
-use catena_wire::meta::{self, Want};
+use catena_wire::meta::{self, Operation, Want};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -24,7 +24,7 @@ const MAX_SPACE_WAIT: Duration = Duration::from_secs(60);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Client {
-    /// As `fallocate(2)`. It fails if there is no room for the range's holes, but reserves nothing: every write goes to
+    /// As `fallocate(2)`. The space is set aside in the volume's quota, but not on the drives: every write goes to
     /// fresh space.
     pub fn fallocate(&self, handle: Handle, offset: u64, length: u64, mode: i32) -> Result<()> {
         const KEEP_SIZE: FallocateFlags = FallocateFlags::KEEP_SIZE;
@@ -39,7 +39,7 @@ impl Client {
         self.change(handle, |file| {
             let range = range_of(offset, length)?;
             if !mode.contains(FallocateFlags::PUNCH_HOLE) {
-                self.core.await_room(&file.inode, &range)?;
+                self.core.preallocate(&file.inode, &range)?;
             }
             if !mode.contains(KEEP_SIZE) {
                 file.check_writes(&*file.lock_in_valid_session()?)?;
@@ -58,45 +58,34 @@ impl Client {
 }
 
 impl Core {
-    /// Fails unless the cluster and the volume's quota have room for the holes in `range`. Space is freed in the
-    /// background, so this waits for as long as the shortfall shrinks.
-    fn await_room(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
-        let (began, mut hole_bytes) = (Instant::now(), None);
+    /// Has meta set space aside for the holes in `range`. The drives free space in the background, so this waits for as
+    /// long as their free space grows.
+    fn preallocate(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
+        let began = Instant::now();
         let (mut most_free, mut grew_at) = (0, began);
         loop {
-            let (usage, space) = (self.volume_usage(inode.id)?, self.io.chunks.space());
-            let quota = usage.quota.bytes.unwrap_or(u64::MAX);
-            let free_quota = quota.saturating_sub(usage.bytes);
+            let space = self.io.chunks.space();
             // The free space is unknown while no server is up.
-            let free = if space.capacity_bytes == 0 { free_quota } else { free_quota.min(space.free_bytes) };
-            let needed = hole_bytes.unwrap_or(range.end - range.start);
-            if needed <= free {
-                return Ok(());
+            let cluster_free_bytes = if space.capacity_bytes == 0 { u64::MAX } else { space.free_bytes };
+            if space.free_bytes > most_free {
+                (most_free, grew_at) = (space.free_bytes, Instant::now());
             }
-            if hole_bytes.is_none() {
-                hole_bytes = Some(self.hole_bytes(inode, range)?);
-                continue;
+            let may_wait = grew_at.elapsed() < SPACE_RETURNS_WITHIN && began.elapsed() < MAX_SPACE_WAIT;
+            match inode.session.call(Operation::Preallocate {
+                inode: inode.id,
+                bytes: range.clone(),
+                cluster_free_bytes,
+            }) {
+                Err(error) if error.is(meta::Error::NoSpace) && may_wait => {}
+                Err(error) if error.is(meta::Error::ByteQuota) && began.elapsed() < SPACE_RETURNS_WITHIN => {}
+                Err(error) if !error.is_unsupported() => return Err(error.for_open_file()),
+                _ => return Ok(()),
             }
-            if free > most_free {
-                (most_free, grew_at) = (free, Instant::now());
-            }
-            if grew_at.elapsed() > SPACE_RETURNS_WITHIN || began.elapsed() > MAX_SPACE_WAIT {
-                return Err(if needed > free_quota { Errno::DQUOT } else { Errno::NOSPC }.into());
-            }
+            // Meta takes chunks that have not been published for holes.
+            self.sync(inode, &mut inode.state.lock())?;
             interrupt::check()?;
             std::thread::sleep(SPACE_POLL_INTERVAL);
         }
-    }
-
-    /// How much of `range` takes no space yet. Buffered writes are published first, so that meta counts them too.
-    fn hole_bytes(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<u64> {
-        let mut state = inode.state.lock();
-        self.sync(inode, &mut state)?;
-        self.lease(inode, &mut state, Want::Own)?;
-        let in_file = range.start.min(state.attributes.size)..range.end.min(state.attributes.size);
-        let chunks = state.layout.slice(if in_file.is_empty() { 0..0 } else { indexes(&in_file) });
-        let stored: u64 = chunks.places().map(|(index, _)| u64::from(piece_of(&in_file, index).length)).sum();
-        Ok(range.end - range.start - stored)
     }
 
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back.

@@ -80,6 +80,7 @@ pub struct Tree {
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
+    pub preallocations: BTreeMap<InodeId, Preallocation>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, SessionState>,
     /// In seconds, for the live sessions that have been silent for some time.
@@ -174,6 +175,9 @@ impl Tree {
             Change::Proposal { inode, proposal } => set(&mut self.proposals, inode, proposal),
             Change::Quota(quota) => self.quota = quota,
             Change::BytesWhenLimited(bytes) => self.bytes_when_limited = bytes,
+            Change::Preallocation { inode, preallocation } => {
+                set(&mut self.preallocations, inode, preallocation)
+            }
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,
             Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),

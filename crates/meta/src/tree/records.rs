@@ -350,4 +350,17 @@ pub enum Change {
     EarlyAppend { inode: InodeId, client: ClientId, serial: Serial },
     /// Sets `Tree::bytes_when_limited`. Needs `Feature::ChunkLimits`.
     BytesWhenLimited(Option<u64>),
+    /// Needs `Feature::Preallocations`.
+    Preallocation { inode: InodeId, preallocation: Option<Preallocation> },
+}
+
+/// The space that `fallocate` has set aside for a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preallocation {
+    /// The start and end of each range of chunk indexes, in order. No two touch.
+    pub chunks: Vec<(u64, u64)>,
+    /// The end of the last range, in bytes.
+    pub end: u64,
+    /// The allocated size that the file may reach, whatever its volume holds.
+    pub allocated_bytes: u64,
 }

@@ -164,6 +164,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
     }
+    for (&inode, preallocation) in &tree.preallocations {
+        changes.push(Change::Preallocation { inode, preallocation: Some(preallocation.clone()) });
+    }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });
     }

@@ -53,7 +53,12 @@ impl Volume {
         let contents = if contents { self.quiesce(inode, None) } else { Ok(()) };
         contents.and(names)?;
         if let Some(size) = size {
+            let (is_cut, preallocated) =
+                (size <= self.tree.inodes[&inode].record.size, self.quota_ledger.preallocated_to(inode));
             self.resize(inode, size)?;
+            if is_cut {
+                self.cut_preallocation(inode, size, preallocated);
+            }
         }
         let wall = self.now.wall;
         let time = |time| if let SetTime::To(time) = time { time } else { wall };

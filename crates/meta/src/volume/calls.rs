@@ -374,6 +374,9 @@ impl Volume {
             Operation::Publish(publication) => {
                 self.publish(client, publication).map(done).map_err(AttemptError::Fail)
             }
+            Operation::Preallocate { inode, bytes, cluster_free_bytes } => {
+                self.preallocate(*inode, bytes, *cluster_free_bytes).map(done)
+            }
             Operation::Lock { inode, lock, wait, .. } => self.lock(waiter, *inode, *lock, *wait).map(done),
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.

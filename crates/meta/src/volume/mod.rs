@@ -46,6 +46,7 @@ mod journal;
 mod leases;
 mod locks;
 mod namespace;
+mod preallocations;
 mod proposals;
 mod quota;
 mod range_leases;
@@ -263,6 +264,7 @@ impl Volume {
             volume.create_root();
         }
         volume.drop_senseless_rows();
+        volume.inherit_preallocations();
         volume.inherit_sessions();
         volume.inherit_write_epochs();
         volume.inherit_backlogs();
@@ -440,8 +442,13 @@ impl Volume {
         if matches!(change, Change::Layout { .. }) {
             self.last_layout_sent.take();
         }
+        let resized = match change {
+            Change::Inode { inode, .. } | Change::Layout { inode, .. } => Some(inode),
+            _ => None,
+        };
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
+        resized.into_iter().for_each(|inode| self.count_preallocation(inode));
     }
 
     /// Edits a copy of an inode's record, which must exist, and applies the result as a change.

@@ -64,6 +64,10 @@ impl Settings {
 pub struct QuotaLedger {
     /// How much each file may still grow, by its owner's quota grant or by its range leases.
     granted: BTreeMap<InodeId, u64>,
+    /// How much each file may still grow by its [preallocation](super::preallocations).
+    preallocated: BTreeMap<InodeId, u64>,
+    preallocated_bytes: u64,
+    /// The sum over all files of the greater of those two.
     granted_bytes: u64,
     store_bytes: u64,
     store_full_since: Option<Moment>,
@@ -74,21 +78,47 @@ pub struct QuotaLedger {
 
 impl QuotaLedger {
     pub fn set_grant(&mut self, inode: InodeId, bytes: u64) {
-        let earlier = if bytes > 0 { self.granted.insert(inode, bytes) } else { self.granted.remove(&inode) };
-        self.granted_bytes = self.granted_bytes - earlier.unwrap_or(0) + bytes;
+        self.set(inode, bytes, self.preallocated_to(inode));
+    }
+
+    pub fn set_preallocated(&mut self, inode: InodeId, bytes: u64) {
+        self.set(inode, self.leased_to(inode), bytes);
+    }
+
+    /// Sizes come from clients, so a sum may wrap. It is right again once those files have gone.
+    fn set(&mut self, inode: InodeId, leased: u64, preallocated: u64) {
+        self.granted_bytes =
+            self.granted_bytes.wrapping_sub(self.granted_to(inode)).wrapping_add(leased.max(preallocated));
+        self.preallocated_bytes =
+            self.preallocated_bytes.wrapping_sub(self.preallocated_to(inode)).wrapping_add(preallocated);
+        for (table, bytes) in [(&mut self.granted, leased), (&mut self.preallocated, preallocated)] {
+            _ = if bytes > 0 { table.insert(inode, bytes) } else { table.remove(&inode) };
+        }
     }
 
     pub fn add_grant(&mut self, inode: InodeId, bytes: u64) {
-        self.set_grant(inode, self.granted_to(inode) + bytes);
+        self.set_grant(inode, self.leased_to(inode) + bytes);
     }
 
     /// Reduces a file's grant, because the file has grown by this much or no longer needs it.
     pub fn reduce_grant(&mut self, inode: InodeId, bytes: u64) {
-        self.set_grant(inode, self.granted_to(inode).saturating_sub(bytes));
+        self.set_grant(inode, self.leased_to(inode).saturating_sub(bytes));
     }
 
-    fn granted_to(&self, inode: InodeId) -> u64 {
+    fn leased_to(&self, inode: InodeId) -> u64 {
         self.granted.get(&inode).copied().unwrap_or(0)
+    }
+
+    pub fn preallocated_to(&self, inode: InodeId) -> u64 {
+        self.preallocated.get(&inode).copied().unwrap_or(0)
+    }
+
+    pub fn preallocated_bytes(&self) -> u64 {
+        self.preallocated_bytes
+    }
+
+    pub fn granted_to(&self, inode: InodeId) -> u64 {
+        self.leased_to(inode).max(self.preallocated_to(inode))
     }
 }
 
@@ -98,7 +128,7 @@ impl Volume {
         let totals = self.tree.totals;
         Usage {
             format_level: self.tree.format_level,
-            bytes: totals.used_bytes(),
+            bytes: totals.used_bytes().saturating_add(self.quota_ledger.preallocated_bytes),
             files: self.tree.inodes.len() as u64,
             quota: self.tree.quota,
             max_files: self.settings.max_inodes,
@@ -216,7 +246,8 @@ impl Volume {
         let holes = needed.end - needed.start - file.layout.slice(needed).chunk_count();
         let growth =
             file.allocated_bytes_with(holes, file.record.size.max(written.end)) - file.allocated_bytes();
-        if growth <= free { Ok(()) } else { Err(self.refusal_of_bytes()) }
+        let preallocated = self.quota_ledger.granted_to(inode) - self.quota_ledger.leased_to(inode);
+        if growth <= free.saturating_add(preallocated) { Ok(()) } else { Err(self.refusal_of_bytes()) }
     }
 
     /// Checks that the quota has room for this many more bytes.

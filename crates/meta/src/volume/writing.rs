@@ -196,7 +196,7 @@ impl Volume {
         {
             return Err(Error::Invalid);
         }
-        let used_bytes = self.tree.totals.used_bytes();
+        let (used_bytes, retained_bytes) = (self.tree.totals.used_bytes(), self.tree.totals.retained_bytes);
         match runs {
             // The common small file need not remember a wide stripe.
             [only] if then != AfterCommit::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
@@ -213,6 +213,7 @@ impl Volume {
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
         self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
+        self.spend_preallocation(inode, self.tree.totals.retained_bytes.saturating_sub(retained_bytes));
         match then {
             AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {

@@ -776,6 +776,16 @@ pub enum Operation {
         /// The client still follows the file.
         follows: bool,
     },
+    /// Sets space aside for the holes in a range, as `fallocate` does. The size does not change.
+    Preallocate {
+        /// The file that will be written.
+        inode: InodeId,
+        /// The range, which may lie past the end.
+        #[serde(with = "catena_types::as_pair")]
+        bytes: Range<u64>,
+        /// The cluster's free space. The answer is [`Error::NoSpace`] if the volume would set aside more.
+        cluster_free_bytes: u64,
+    },
 }
 
 impl Operation {

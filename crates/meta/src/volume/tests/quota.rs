@@ -197,3 +197,28 @@ fn an_idle_owner_learns_of_a_quota_before_it_writes_again() {
     let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
     assert_eq!(rig.call(A, resume), Ok(Reply::QuotaGrant(9 * MIB)));
 }
+
+#[test]
+fn a_preallocation_counts_each_hole_once_until_its_file_is_cut_or_deleted() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make_written("file", 2 * CHUNK);
+    let mut chunks_after = |operation| {
+        rig.call(A, operation).unwrap();
+        rig.volume.usage().bytes / CHUNK
+    };
+    let preallocate = |start, end| Operation::Preallocate {
+        inode,
+        bytes: start * CHUNK..end * CHUNK,
+        cluster_free_bytes: u64::MAX,
+    };
+    for (start, end, expected) in [(1, 3, 3), (8, 10, 5), (5, 6, 6), (5, 6, 6), (4, 9, 9), (0, 10, 10)] {
+        assert_eq!(chunks_after(preallocate(start, end)), expected);
+    }
+    assert_eq!(chunks_after(truncate(inode, 20 * CHUNK)), 10);
+    assert_eq!(chunks_after(truncate(inode, 7 * CHUNK)), 7);
+    rig.call(A, unlink("file")).unwrap();
+    rig.pass(Duration::from_secs(5));
+    assert_eq!(rig.volume.usage().bytes, 0);
+    assert!(rig.store.load().tree().preallocations.is_empty());
+}

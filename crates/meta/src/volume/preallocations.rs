@@ -1,0 +1,111 @@
+//! Space that `fallocate` sets aside for a file. It counts against the quota at once, and lets the file grow by that much
+//! whatever other files take.
+//!
+//! No drive holds it back, since every write goes to fresh space. But a volume sets aside no more than the cluster has free.
+//!
+//! Invariant: any growth of a file uses up its preallocation, also outside the ranges, or it could be spent twice.
+
+use std::ops::Range;
+
+use catena_types::{CHUNK_BYTES, Feature, InodeId, MAX_FILE_BYTES};
+use catena_wire::meta::Error;
+
+use super::{Attempt, Volume, indexes};
+use crate::tree::{Change, Inode, Preallocation};
+
+/// In one volume. A further call is checked for room, but sets nothing aside.
+const MAX_RANGES: usize = 16_384;
+
+impl Preallocation {
+    fn add(&mut self, bytes: &Range<u64>) {
+        let Range { mut start, mut end } = indexes(bytes);
+        let touching =
+            self.chunks.partition_point(|it| it.1 < start)..self.chunks.partition_point(|it| it.0 <= end);
+        for (other_start, other_end) in self.chunks.drain(touching.clone()) {
+            (start, end) = (start.min(other_start), end.max(other_end));
+        }
+        self.chunks.insert(touching.start, (start, end));
+        self.end = self.end.max(bytes.end);
+    }
+
+    /// The allocated size of the file, at this `size`, once the ranges have no holes.
+    fn filled_bytes(&self, file: &Inode, size: u64) -> u64 {
+        let holes = |&(start, end): &(u64, u64)| {
+            end.saturating_sub(start + file.layout.slice(start..end).chunk_count())
+        };
+        file.allocated_bytes_with(self.chunks.iter().map(holes).sum(), size.max(self.end))
+    }
+}
+
+impl Volume {
+    pub(super) fn preallocate(
+        &mut self,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        cluster_free_bytes: u64,
+    ) -> Attempt {
+        if bytes.is_empty() || bytes.end > MAX_FILE_BYTES {
+            return Err(if bytes.is_empty() { Error::Invalid } else { Error::FileTooLarge }.into());
+        }
+        let file = self.tree.file(inode)?;
+        let mut preallocation = self.tree.preallocations.get(&inode).cloned().unwrap_or_default();
+        preallocation.add(bytes);
+        preallocation.allocated_bytes = preallocation.filled_bytes(file, file.record.size);
+        let (needed, ledger) = (preallocation.allocated_bytes - file.allocated_bytes(), &self.quota_ledger);
+        let more = needed.saturating_sub(ledger.preallocated_to(inode));
+        if more == 0 {
+            return Ok(());
+        }
+        self.check_quota_for(needed.saturating_sub(ledger.granted_to(inode)))?;
+        if ledger.preallocated_bytes().saturating_add(more) > cluster_free_bytes {
+            return Err(Error::NoSpace.into());
+        }
+        let others = self.tree.preallocations.iter().filter(|&(&other, _)| other != inode);
+        let ranges = others.map(|(_, it)| it.chunks.len()).sum::<usize>() + preallocation.chunks.len();
+        if self.tree.format_level.allows(Feature::Preallocations) && ranges <= MAX_RANGES {
+            self.set_preallocation(inode, preallocation);
+        }
+        Ok(())
+    }
+
+    /// Gives up what lies past `size`, to which the file is being cut. It had `earlier` bytes set aside.
+    pub(super) fn cut_preallocation(&mut self, inode: InodeId, size: u64, earlier: u64) {
+        let Some(mut preallocation) = self.tree.preallocations.get(&inode).cloned() else { return };
+        let (file, last) = (&self.tree.inodes[&inode], size.div_ceil(CHUNK_BYTES.into()));
+        preallocation.chunks.retain(|&(start, _)| start < last);
+        preallocation.chunks.iter_mut().for_each(|(_, end)| *end = last.min(*end));
+        preallocation.end = preallocation.end.min(size);
+        let most = file.allocated_bytes_with(0, size).saturating_add(earlier);
+        preallocation.allocated_bytes = preallocation.filled_bytes(file, size).min(most);
+        self.set_preallocation(inode, preallocation);
+    }
+
+    /// The file's owner has used this much of its quota grant for copies of frozen chunks.
+    pub(super) fn spend_preallocation(&mut self, inode: InodeId, bytes: u64) {
+        if let Some(earlier) = self.tree.preallocations.get(&inode).filter(|_| bytes > 0) {
+            let allocated_bytes = earlier.allocated_bytes.saturating_sub(bytes);
+            self.set_preallocation(inode, Preallocation { allocated_bytes, ..earlier.clone() });
+        }
+    }
+
+    fn set_preallocation(&mut self, inode: InodeId, preallocation: Preallocation) {
+        self.change(Change::Preallocation { inode, preallocation: Some(preallocation) });
+        self.count_preallocation(inode);
+    }
+
+    pub(super) fn inherit_preallocations(&mut self) {
+        let inodes = Vec::from_iter(self.tree.preallocations.keys().copied());
+        inodes.into_iter().for_each(|inode| self.count_preallocation(inode));
+    }
+
+    /// Call whenever the file's allocated size may have changed. Removes a preallocation that is used up, or has no file.
+    pub(super) fn count_preallocation(&mut self, inode: InodeId) {
+        let Some(preallocation) = self.tree.preallocations.get(&inode) else { return };
+        let left = |file: &Inode| preallocation.allocated_bytes.saturating_sub(file.allocated_bytes());
+        let bytes = self.tree.file(inode).map_or(0, left);
+        self.quota_ledger.set_preallocated(inode, bytes);
+        if bytes == 0 {
+            self.change(Change::Preallocation { inode, preallocation: None });
+        }
+    }
+}
