@@ -20,7 +20,8 @@ the median link, and a path eight times as much as its ends, which is out of rea
 **Still open.** Among saturated links, one that drops under a fifth of its packets stays in use, and so does a slow one that drops none. Healthy links differ
 [by as much](../lossy-links.md#the-rule) there. Calls over such a link end, but in no stated time. The same holds if a host's links to all servers are slow.
 
-**Cost.** A write that goes around a link crosses one more. The manager's two new rules have been tested against its model of a network, and not on real saturated links.
+**Cost.** A write that goes around a link crosses one more. The first hedges on saturated links are wasted: three hosts wrote 288 MiB over a network of 400 Mbit/s in 21.9 s, against 19.5 s (two runs each). No link was avoided or taken out in those runs.
+That the manager's two new rules find faulty links has been tested only against its model of a network.
 
 **Test.** `test_a_host_works_around_its_own_slow_link_to_one_server` and `test_a_host_reads_around_its_own_slow_link_to_one_server` in `testing/regressions/test_client_stalls.py`.
 The second failed in half of its runs without the fix.
