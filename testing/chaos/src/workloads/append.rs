@@ -174,6 +174,16 @@ fn may_count(history: &History, look: &Call, missing: &[&Call]) -> bool {
     look.request == Request::Stat && missing.iter().any(lingers)
 }
 
+/// An owner's own readers see a record that is still being committed, and so one whose append then fails with its host.
+fn may_vanish(history: &History, append: &Call) -> bool {
+    let timeline = &history.timeline;
+    let was_cut_short = || {
+        timeline.crashed_during(append)
+            || timeline.losses_during(append.host, append.start, append.end).next().is_some()
+    };
+    history.may_be_lost(append) || !append.answered() && was_cut_short()
+}
+
 impl<'a> Log<'a> {
     fn read(audit: &[&Call], appends: &Appends<'a>) -> Result<Self, Violation> {
         let (mut log, mut size) = (Self::default(), 0);
@@ -281,7 +291,7 @@ impl<'a> Log<'a> {
                     let found = self.offsets.get(&record.stamp);
                     let append = appends.get(&record.stamp).map(|(_, append)| *append);
                     if found.is_none()
-                        && append.is_some_and(|it| it.host == look.host && history.may_be_lost(it))
+                        && append.is_some_and(|it| it.host == look.host && may_vanish(history, it))
                     {
                         astray.insert(look.handle);
                         return None;
@@ -379,6 +389,17 @@ mod tests {
         };
         assert_eq!(verdict(&landing(300)), "");
         assert!(verdict(&landing(200)).contains("not where"));
+    }
+
+    #[test]
+    fn only_its_own_host_may_see_a_record_whose_append_then_fails_with_that_host() {
+        for (writer, expected) in [(0, ""), (1, "a reader saw a record that later moved or vanished")] {
+            let mut sketch = Sketch::default();
+            let file = sketch.open(writer, "log");
+            sketch.through(file, Request::Append { length: 100, stamp: 1 }, Reply::Failed(libc::EIO)).end =
+                NEVER - 1;
+            assert_eq!(audited(&scanning(&sketch, &[1], Rest::EndOfFile), &[], Rest::EndOfFile), expected);
+        }
     }
 
     #[test]
