@@ -70,6 +70,7 @@ A review found holes behind requests that no target made. Inputs may now have 4,
 | `fuse` | Permits, and well-formed `ioctl`s about snapshots; `syncfs`; a caller that can be inspected |
 
 CI builds the targets, and replays the failed inputs that were kept, in `testing/fuzz/failed`. The six above were not kept, so CI has only their unit tests.
+With these additions, all eleven targets passed four minutes each on a loaded machine.
 
 ## Left out
 

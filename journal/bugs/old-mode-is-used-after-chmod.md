@@ -21,7 +21,8 @@ The same short race remains in three cases:
 - A call can be refused by the old mode after a `chmod` has allowed it.
 
 Invalidating the kernel's attributes is no cure. `fuse_reverse_inval_inode` makes the kernel ignore the replies in flight, the new ones too, and keeps the old mode.
-No notification sets a mode. The mount could make the kernel fetch the attributes by a `statx` of its own, but a process that crashed during that call could never exit.
+No notification sets a mode. What has not been tried: before it answers a `GETATTR` with a new mode, the mount could call `statx` on the directory twice, through its own
+mount point, as it does to [move a directory](dot-dot-leads-to-the-old-parent.md). The first call makes the kernel ignore every older reply, and the second leaves it with the new mode.
 
 **Cost.** For ten seconds after such a change, a caller in another PID namespace that is not root cannot use a capability to override the mode,
 and other callers' `stat` of the inode can take an inspection.
