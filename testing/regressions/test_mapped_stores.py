@@ -307,6 +307,30 @@ def test_a_host_with_modified_pages_can_truncate_the_file(lab):
     expect(found == b"s" * (PAGE + 1), f"the file has {summary(found)}")
 
 
+@pytest.mark.parametrize(
+    "modified",
+    [3, pytest.param(2000, marks=known_issue("mapping-stays-stale-on-a-cut-off-host", sometimes=True))],
+)
+def test_a_mapping_is_current_while_its_host_truncates_the_file(lab, modified):
+    lab.up()
+    size, last = (modified + 2) * PAGE, modified * PAGE
+    write_file(lab.path(1, "file"), bytes(size))
+    ours, theirs = (opened(path) for path in lab.paths("file"))
+    mapping = Mapping(ours, size)
+    for trial in range(1, 9):
+        value = bytes([trial])
+        mapping.store(0, value * last)
+        mapping.load(last, 1)
+        truncate = in_thread(os.ftruncate, ours, size - trial)
+        truncate.has_ended(0.05)
+        os.pwrite(theirs, value, last)
+        found = mapping.load(last, 1)
+        expect(found == value, f"a load gives {found} after another host wrote {value}")
+        truncate.result()
+        mapping.sync()
+        assert os.pread(theirs, last + 1, 0) == value * (last + 1)
+
+
 def test_a_hidden_caller_with_modified_pages_can_truncate_the_file_to_its_size(lab):
     lab.up(hidden_callers=True)
     ours, mapping, theirs = mapped_by_one_host(lab, "new")

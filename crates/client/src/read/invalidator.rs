@@ -14,6 +14,8 @@ const THREADS: usize = 16;
 /// Runs the callback that drops pages. Its drops are kept by number, because they can outlast a cached inode.
 pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    /// See [`crate::Client::on_held_up_drop`].
+    pub go_around: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
     finished: Condvar,
     pool: Arc<ThreadPool>,
@@ -33,6 +35,7 @@ impl Default for Invalidator {
     fn default() -> Self {
         Self {
             callback: OnceLock::new(),
+            go_around: OnceLock::new(),
             unfinished: Mutex::default(),
             finished: Condvar::new(),
             pool: ThreadPool::new("invalidation", THREADS),

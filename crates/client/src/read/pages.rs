@@ -112,6 +112,12 @@ impl Client {
         self.core.inodes.invalidator.set_callback(drop_pages);
     }
 
+    /// Has `go_around` called before a lease goes back with its drop unfinished. It must drop the pages behind those that
+    /// hold the drop up, and wait for none.
+    pub fn on_held_up_drop(&self, go_around: impl Fn(InodeId) + Send + Sync + 'static) {
+        self.core.inodes.invalidator.go_around.get_or_init(|| Box::new(go_around));
+    }
+
     /// For a read whose bytes are kept as pages. The lease has yet to be acquired.
     pub fn page_lease(&self, handle: Handle, length: usize) -> Result<PageLease> {
         let file = self.core.handles.get(handle)?;
@@ -402,6 +408,9 @@ impl Core {
             if Moment::now() - began > if may_be_held_up { MAX_DROP_TIME_IN_TRUNCATE } else { MAX_DROP_TIME }
             {
                 tracing::debug!(inode = %inode.id, "a lease goes back before the kernel has dropped its pages");
+                Guard::unlocked(state, || {
+                    invalidator.go_around.get().inspect(|go_around| go_around(inode.id))
+                });
                 break;
             }
             Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;

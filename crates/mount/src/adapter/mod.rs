@@ -110,8 +110,9 @@ impl Adapter {
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
         let files = Arc::new(Files::restore(device.clone(), &records)?);
-        let (notified, evicting) = (files.clone(), files.clone());
+        let (notified, held_up, evicting) = (files.clone(), files.clone(), files.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
+        client.on_held_up_drop(move |inode| held_up.drop_usable_pages(inode));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {

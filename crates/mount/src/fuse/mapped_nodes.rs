@@ -105,35 +105,38 @@ impl MappedNodes {
     }
 
     /// Drops the nodes' pages while no request is being served.
-    ///
-    /// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
-    /// page until its request is served. The pages after it are reached by splitting the range.
     pub fn drop_pages(&self, device: &Arc<Device>) {
         let count = self.words()[COUNT].load(SeqCst) as usize;
         let entries = self.words()[FIRST_ENTRY..].chunks(2).take(count);
-        let jobs = entries.map(|entry| Job {
-            node: entry[0].load(SeqCst),
-            pages: 0..entry[1].load(SeqCst).div_ceil(page_size() as u64),
-            is_last: true,
-        });
-        let mut jobs = VecDeque::from_iter(jobs.filter(|job| job.node != 0));
-        let mut held_up = 0;
-        while !jobs.is_empty() {
-            let (queue, device) = (Arc::new(Mutex::new((jobs, None))), device.clone());
-            let shared = queue.clone();
-            let next = move || {
-                let (jobs, current) = &mut *shared.lock();
-                *current = jobs.pop_front();
-                current.clone()
-            };
-            until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
-            let current;
-            (jobs, current) = std::mem::take(&mut *queue.lock());
-            held_up += 1;
-            jobs.extend(current.filter(|_| held_up < MAX_HELD_UP).into_iter().flat_map(Job::split));
-            if held_up >= 2 * MAX_HELD_UP {
-                return tracing::warn!("some mapped pages cannot be dropped until the mount is served again");
-            }
+        let nodes = entries.map(|entry| (entry[0].load(SeqCst), entry[1].load(SeqCst)));
+        drop_usable_pages(device, nodes.filter(|&(node, _)| node != 0));
+    }
+}
+
+/// Drops the pages of `nodes`, each of which comes with roughly its size, without waiting for any request.
+///
+/// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
+/// page until its request is served. The pages after it are reached by splitting the range.
+pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64, u64)>) {
+    let job =
+        |(node, size): (u64, u64)| Job { node, pages: 0..size.div_ceil(page_size() as u64), is_last: true };
+    let mut jobs = VecDeque::from_iter(nodes.map(job));
+    let mut held_up = 0;
+    while !jobs.is_empty() {
+        let (queue, device) = (Arc::new(Mutex::new((jobs, None))), device.clone());
+        let shared = queue.clone();
+        let next = move || {
+            let (jobs, current) = &mut *shared.lock();
+            *current = jobs.pop_front();
+            current.clone()
+        };
+        until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
+        let current;
+        (jobs, current) = std::mem::take(&mut *queue.lock());
+        held_up += 1;
+        jobs.extend(current.filter(|_| held_up < MAX_HELD_UP).into_iter().flat_map(Job::split));
+        if held_up >= 2 * MAX_HELD_UP {
+            return tracing::warn!("some mapped pages cannot be dropped until their requests are served");
         }
     }
 }

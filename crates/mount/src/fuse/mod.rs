@@ -23,7 +23,7 @@ pub use device::{
     wanted_pages,
 };
 pub use inspections::Inspections;
-pub use mapped_nodes::MappedNodes;
+pub use mapped_nodes::{MappedNodes, drop_usable_pages};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

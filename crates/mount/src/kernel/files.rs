@@ -30,7 +30,7 @@ use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
-use crate::fuse::{Device, caller, until_blocked, with_deadline};
+use crate::fuse::{Device, caller, drop_usable_pages, until_blocked, with_deadline};
 
 /// How long another host's call waits for a request that is being served here, which may be a truncate that waits for
 /// that host.
@@ -432,6 +432,12 @@ impl Files {
         let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
         let bytes = offset.next_multiple_of(rustix::param::page_size() as u64)..u64::MAX;
         with_deadline(move || page_reads.drop_other_pages(&device, node, &bytes));
+    }
+
+    /// For a drop that is held up: drops the pages that it has yet to reach.
+    pub fn drop_usable_pages(&self, inode: InodeId) {
+        let nodes = self.nodes.all(inode).into_iter();
+        drop_usable_pages(&self.device, nodes.filter_map(|node| Some((node, self.size_if_paged(node)?))));
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
