@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** broken promise. **Area:** other.
 
-**How it showed.** `make test` was confined to two cores of a busy machine, and four tests failed, although the same commit passed on 30 cores. A later run failed in a new way.
+**How it showed.** `make test` was confined to two cores of a busy machine, and four tests failed, although the same commit passed on 30 cores. Two later runs each failed in a new way.
 
 | Failure | Cause | Fix |
 |---|---|---|
@@ -10,8 +10,9 @@
 | In chaos, a rename gave `EIO` after its mount had aborted. | The product: the abort came between a file's creation and its `close`, and meta assumed that writes were lost. | [An owner has lost nothing until it has asked to write.](unused-grant-counted-as-lost-writes.md) |
 | In `history_is_linearizable_through_kills`, a read of the final audit timed out. | Probably the test: the audit's 4,500 reads shared one limit of 90 s, and each goes to a drive. | Each read has that limit, which is there only to end a hang. |
 | In two chaos tests, "a read was stale". | The checker: a host read its own store to a mapping, and was killed before the store's `msync` had ended. | Such a store may be lost, like any unsynced write, unless another host has seen it. |
+| In chaos, a wait for a lock gave `EDEADLK`. | The product: threads of one process that locked different files counted as one waiter. | [Only a process with one thread counts.](lock-deadlocks-go-undetected.md) |
 
 The cause of the timeout is inferred. It came once more, while another test was writing gigabytes to the same disk, and not in the next 30 runs, in which the audit took 1 to 4 s and no read took over 50 ms.
 Beside twelve sequential writers, a direct read of that disk took 13 ms and not 0.3 ms. If the timeout returns, one read has really hung.
 
-**Test.** The first two have tests, named in their files. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
+**Test.** The product's three have tests, named in their files. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.

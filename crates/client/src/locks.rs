@@ -22,11 +22,11 @@ impl Client {
         self.lock_as(|| false, handle, lock, wait)
     }
 
-    /// As [`Self::lock`], but fails with `EDEADLK` if processes wait for each other. `is_process` says whether the lock's
-    /// owner is known to be a process rather than an open file. It is asked only after a second of waiting.
+    /// As [`Self::lock`], but fails with `EDEADLK` if processes wait for each other. `is_sole_thread` says whether
+    /// the caller is known to be the only thread that could release the owner's locks. It is asked only after a second of waiting.
     pub fn lock_as(
         &self,
-        is_process: impl FnOnce() -> bool,
+        is_sole_thread: impl FnOnce() -> bool,
         handle: Handle,
         lock: Lock,
         wait: bool,
@@ -35,8 +35,7 @@ impl Client {
         self.core.has_used_locks.store(true, SeqCst);
         let (mut _turn, mut detect_deadlock) = (None, false);
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
-        // An open file has only one handle.
-        let is_process = LazyCell::new(|| held_through.iter().any(|&other| other != handle) || is_process());
+        let is_sole_thread = LazyCell::new(is_sole_thread);
         loop {
             let closes = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
@@ -48,7 +47,7 @@ impl Client {
             }) {
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => {
                     _turn = None;
-                    detect_deadlock = lock.family == LockFamily::Posix && *is_process;
+                    detect_deadlock = lock.family == LockFamily::Posix && *is_sole_thread;
                     // Meta finds a deadlock only if all the holders in it keep asking.
                     if !detect_deadlock || held_through.is_empty() {
                         _turn = Turn::wait(inode, &lock)?;

@@ -46,9 +46,12 @@ impl Adapter {
     pub(super) fn await_lock(&self, thread: u32, request: LockIn) -> Result<()> {
         let lock = parse(request)?;
         let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MAX_WAITERS;
-        // The request for an open file's lock looks the same, and any thread can release such a lock.
-        let is_process = || caller::system_call(thread) == Some(SystemCall::AwaitProcessLock);
-        let outcome = self.client.lock_as(is_process, Handle(request.handle), lock, may_wait).errno();
+        // The request for an open file's lock looks the same, and any process that has the file can release such a lock.
+        let is_sole_thread = || {
+            caller::is_only_thread(thread)
+                && caller::system_call(thread) == Some(SystemCall::AwaitProcessLock)
+        };
+        let outcome = self.client.lock_as(is_sole_thread, Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
         outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })
     }

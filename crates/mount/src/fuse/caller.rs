@@ -199,6 +199,11 @@ fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
     Poll::Pending
 }
 
+/// Whether the thread is seen to have its process to itself.
+pub fn is_only_thread(thread: u32) -> bool {
+    std::fs::read_dir(directory(thread).join("task")).is_ok_and(|threads| threads.take(2).count() == 1)
+}
+
 /// Whether some thread of the same process has a core, or waits for one.
 pub fn has_runnable_sibling(thread: u32) -> bool {
     let mut siblings = std::fs::read_dir(directory(thread).join("task")).into_iter().flatten().flatten();
