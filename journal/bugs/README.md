@@ -39,6 +39,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [`make test` can fail on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
@@ -192,7 +193,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
-| [`make test` failed on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |

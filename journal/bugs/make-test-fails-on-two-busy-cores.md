@@ -1,8 +1,8 @@
-# `make test` failed on two busy cores
+# `make test` can fail on two busy cores
 
-**Status:** fixed. **Kind:** broken promise. **Area:** other.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** other.
 
-**How it showed.** `make test` was confined to two cores of a busy machine, and four tests failed, although the same commit passed on 30 cores. Two later runs each failed in a new way.
+**How it showed.** `make test` was confined to two cores of a busy machine, and four tests failed, although the same commit passed on 30 cores. Two later runs failed in new ways.
 
 | Failure | Cause | Fix |
 |---|---|---|
@@ -15,4 +15,9 @@
 The cause of the timeout is inferred. It came once more, while another test was writing gigabytes to the same disk, and not in the next 30 runs, in which the audit took 1 to 4 s and no read took over 50 ms.
 Beside twelve sequential writers, a direct read of that disk took 13 ms and not 0.3 ms. If the timeout returns, one read has really hung.
 
-**Test.** The product's three have tests, named in their files. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
+**What remains.** In one of those two runs, `hedges_stay_rare_when_every_drive_is_slow` counted 134 hedges, and allows 60. Probably its answers, which should take 200 ms, took over 500 ms,
+after which a read is hedged whatever the budget says. That has not been confirmed, and no run on two busy cores has yet passed as a whole.
+
+The mount also still assumes that a caller acts on an answer within a second (`await_progress`, `MAX_WAKE_UP_DELAY`), and that the kernel reports a last `close` within one (`MAX_RELEASE_DELAY`). No failure has been traced to these.
+
+**Test.** None for what remains, which showed once. The product's three have tests, named in their files. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
