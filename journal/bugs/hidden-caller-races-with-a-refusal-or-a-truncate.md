@@ -12,8 +12,13 @@ see when a hidden caller has left the kernel, and so assumes a time limit.
 lock](mmap-and-pwrite-deadlock.md) from choosing its offset until it is queued. The exception is an append that waits behind 256 other background requests,
 which some kernels number only when it leaves that queue.
 
-The race with `stat` remains. The kernel applies a truncate's reply when its caller next runs, and sends no request afterwards, so only `/proc` can show that it
-has. See [the remembered size](../remembered-size.md).
+The kernel applies a truncate's reply when its caller next runs, and sends no request afterwards, so for a hidden caller the mount cannot tell when. It used to
+assume that this had happened at once, and so never repeated a raise of [the remembered size](../remembered-size.md) that the truncate then undid. Now it relies on no raise
+for a second after such a reply, unless a write has shown that the inode lock is free. Each `stat` until then raises the size again.
 
-**Test.** None for what remains, because it needs a caller to be held between two steps inside the kernel, which a program cannot arrange. For the fix,
-`a_write_at_an_old_size_does_not_clear_an_append_that_it_has_overtaken` in `crates/mount/src/kernel/tests.rs`.
+**What remains.** A caller that stalls for longer than that, or wakes between the raise and the end of the `stat`. Until the next raise, a late truncate can also
+make a read [stop short](false-end-of-file-at-the-remembered-size.md).
+
+**Test.** `a_write_at_an_old_size_does_not_clear_an_append_that_it_has_overtaken` and `a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate` in
+`crates/mount/src/kernel/tests.rs`. `test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size` in `testing/regressions/test_stale_kernel_state.py`
+holds the caller up with a real-time process on its core, and is expected to fail.

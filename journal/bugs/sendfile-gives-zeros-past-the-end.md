@@ -3,17 +3,18 @@
 **Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Another host had shortened an open file. `sendfile` from beyond its new end returned zeros in place of nothing.
-It happened twice in 590,000 random calls, both times with hidden callers, and shortly after an ambiguous write had been refused.
+While another host kept extending and shortening the file, it did so within a few rounds.
 
-**Cause.** The kernel learns that its remembered size is too large from a short answer to a page read. It ignores that answer if the file's
-attributes were dropped during the read, and then keeps the zeros. Since [pages have a lease](../leased-pages.md), the mount drops the
-attributes itself whenever the remembered size may be too small, and after a refusal it cannot tell which way that size is wrong.
+**Cause.** The kernel learns that its remembered size is too large from a short answer to a page read. `fuse_read_update_size` takes the size only
+`if (attr_ver >= fi->attr_version && size < inode->i_size && ...)`, and keeps the page's zeros in any case. Each drop of pages or attributes raises that version.
+So does the short answer to read-ahead that lies further on, which lowers the size only to its own start.
 
-**Fix.** The mount leaves the attributes alone if the read begins at or past the end.
+**Fix.** While the remembered size may be too large, the mount fails a short read that has been overtaken, and the first read of any page past the end.
+The kernel repeats read-ahead by itself, with the new version. If that read is overtaken too, `sendfile` gives `EINTR`.
 
-**What remains.** A read that begins inside the file's last page, and a read that is overtaken by a drop of the file's pages. The zeros last
-until the next `stat` or `open`. Only the kernel can lower the remembered size. Failing the read would make it ask again after
-read-ahead, but would give `SIGBUS` to a mapping with `MADV_RANDOM`.
+**What remains.** An overtaken read of the last page alone, if its caller is hidden or is not in `sendfile`, `splice` or `copy_file_range`. It may be a page fault, which
+would give `SIGBUS` for valid bytes, so it is answered. Nor does the mount notice when one of this host's writes to another page overtakes the read.
+The zeros last until the next `stat` or `open`. No message lets the mount lower the remembered size.
 
-**Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened` in
-`testing/regressions/test_stale_kernel_state.py`, whose case in the last page is expected to fail.
+**Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened`,
+whose case of the last page alone is expected to fail, in `testing/regressions/test_stale_kernel_state.py`.

@@ -8,6 +8,15 @@ So does a copy out of a mapping. Each page is current when it is read, and `read
 **Cause.** The kernel moves a few pages at a time, and does not tell the mount where the call begins or ends.
 [The lease for pages](../leased-pages.md) can therefore go back in the middle of a call.
 
-**Fix.** None is known. Keeping the lease for longer only makes it rarer, because the call may wait for its socket for any length of time.
+**Fix.** None is possible in the mount, short of stopping all writers for as long as the file is open.
+
+- No open flag keeps these calls out of the page cache. `fuse_splice_read` in `fs/fuse/file.c` is `if (fuse_file_passthrough(ff) && !(ff->open_flags & FOPEN_DIRECT_IO))
+  return fuse_passthrough_splice_read(...); else return filemap_splice_read(...);`, and passthrough needs a local file. A patch of May 2026 uses `copy_splice_read`
+  for `FOPEN_DIRECT_IO`, but that too is given one pipe's worth at a time.
+- `filemap_splice_read` begins with `len = min_t(size_t, len, npages * PAGE_SIZE)`, where `npages` is the pipe's free room, and sends no request for a page that is cached.
+  So a call can begin, wait for its socket and go on, and the mount hears nothing of it. A copy out of a mapping is no call at all.
+- Failing a later page would only make the call return short, and its caller would then send the new bytes after the old ones all the same.
+
+Use `read`, or a lock, if the file may be overwritten meanwhile.
 
 **Test.** `test_one_sendfile_gives_one_version_of_a_chunk` in `testing/regressions/test_stale_kernel_state.py`, which is expected to fail.

@@ -7,14 +7,16 @@ right place.
 
 **Cause.** The kernel adds the count to the remembered size. FUSE's reply to a write has no field for the offset.
 
-**Fix.** None is possible without a change to the kernel, for appends that race. In `fuse_direct_write_iter`, `generic_write_checks` takes the position from the
-remembered size before any request is sent, and the reply can only add its count.
+**Fix.** None is possible without a change to the kernel, for appends that race. `fuse_direct_write_iter` in `fs/fuse/file.c` runs `res = generic_write_checks(iocb, from);`,
+which takes the position from the remembered size, and then `fuse_direct_io(&io, from, &iocb->ki_pos, FUSE_DIO_WRITE)`. No request comes between the two. For each reply
+that function does `pos += nres;`, and it ends with `if (res > 0) *ppos = pos;`. So the reply can only add its count.
 
 - A larger count is rejected with `EIO`.
-- The write cannot be restarted at the true size: `fuse_dev_do_write` rejects the error numbers that restart a system call, and `EINTR` would fail the
+- The write cannot be restarted at the true size: `fuse_dev_do_write` rejects the error numbers that restart a system call (`if (oh.error <= -512 || oh.error > 0)`), and `EINTR` would fail the
   ordinary appends to every shared log.
-- The position cannot be corrected when it is asked for: `fuse_file_llseek` answers `SEEK_CUR` with no request.
-- Raising the remembered size at each of the other hosts' appends would cost a message to every appender, and still miss an append that overtakes this one.
+- The position cannot be corrected when it is asked for: `fuse_file_llseek` answers `SEEK_CUR` with `generic_file_llseek(file, offset, whence)`, and no request.
+- Raising the remembered size at each of the other hosts' appends still misses an append that overtakes this one. A host that has read the file does so now, since it
+  [follows the size](../followed-sizes.md). If every appender did, each append would wait for all of them, and two hosts that are followed by one make 25 times fewer appends.
 
 Put an identifier in each record instead.
 

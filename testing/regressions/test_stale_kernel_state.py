@@ -683,9 +683,14 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
 
 
 @pytest.mark.parametrize(
-    "offset", [pytest.param(5000, marks=known_issue("sendfile-gives-zeros-past-the-end")), 100_000]
+    "offset, length",
+    [
+        pytest.param(5000, 100, marks=known_issue("sendfile-gives-zeros-past-the-end")),
+        (5000, 20_000),
+        (100_000, 100),
+    ],
 )
-def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened(lab, offset):
+def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened(lab, offset, length):
     lab.up(hidden_callers=True)
     here, there = lab.paths("file")
     write_file(there, b"a" * MIB)
@@ -695,8 +700,42 @@ def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_sho
     refusal = attempt(AsyncIo.write(ours, b"record", 0, os.RWF_APPEND).wait)
     assert isinstance(refusal, InterruptedError), refusal
     write_file(there, b"b" * 5000, 0)
-    found = sent(ours, offset, 100)
+    found = sent(ours, offset, length)
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
+
+
+@known_issue("hidden-caller-races-with-a-refusal-or-a-truncate", sometimes=True)
+def test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size(lab):
+    cores = os.sched_getaffinity(0)
+    core = {max(cores)}
+    os.sched_setaffinity(0, cores - core or cores)  # The lab must not wait for that core.
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    reader, writer = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
+    ours = os.open(here, os.O_WRONLY)
+
+    def truncate():
+        os.sched_setaffinity(0, core)
+        os.ftruncate(ours, 0)
+
+    def occupy_the_core():
+        os.sched_setaffinity(0, core)
+        attempt(os.sched_setscheduler, os.getpid(), os.SCHED_FIFO, os.sched_param(1))
+        end = time.monotonic() + 0.5
+        while time.monotonic() < end:
+            pass
+
+    lab.signal(signal.SIGSTOP, "meta-0")
+    truncating = in_process(truncate)
+    assert not truncating.has_ended(0.1)
+    in_process(occupy_the_core).has_ended(0.1)
+    lab.signal(signal.SIGCONT, "meta-0")
+    assert eventually(lambda: os.fstat(writer).st_size == 0, 20)
+    os.pwrite(writer, b"new", 0)
+    truncating.result()
+    found = read_asynchronously(reader, 0, 3)
+    expect(found == b"new", f"a read after the truncate and the write gives {found}")
 
 
 @known_issue("sendfile-mixes-two-writes")

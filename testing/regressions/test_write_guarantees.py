@@ -168,12 +168,11 @@ def test_a_mount_for_syncfs_can_be_killed_as_the_last_in_its_namespace(lab):
     expect(select.select([serving], [], [], 20)[0], "the serving process hangs")
 
 
-def expect_whole_appends(large_path, small_path, length):
+def expect_whole_appends(large_path, small_path, length, append=os.write, flags=os.O_APPEND):
     """One host appends large records, while another appends single bytes."""
-    large, small = (
-        os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (large_path, small_path)
-    )
-    appends = in_thread(lambda: [os.write(large, bytes([number]) * length) for number in range(1, 11)])
+    large = os.open(large_path, os.O_WRONLY | os.O_CREAT | flags)
+    small = os.open(small_path, os.O_WRONLY | os.O_APPEND)
+    appends = in_thread(lambda: [append(large, bytes([number]) * length) for number in range(1, 11)])
     while not appends.has_ended():
         os.write(small, b"\0")
     assert appends.result() == [length] * 10
@@ -217,10 +216,36 @@ def test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones(lab)
     expect(not split, f"another host's records lie inside the appends {split}")
 
 
-@known_issue("long-calls-are-split")
 def test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece(lab):
     lab.up(hidden_callers=True)
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
+
+
+def test_a_flagged_append_of_20_mib_is_stored_in_one_piece(lab):
+    def append(descriptor, record):
+        return os.pwritev(descriptor, [record], 0, os.RWF_APPEND)
+
+    lab.up()
+    expect_whole_appends(*lab.paths("log"), 20 * MIB, append, flags=0)
+
+
+def test_a_hidden_callers_append_that_just_fills_a_request_lets_other_hosts_go_on(lab):
+    lab.up(hidden_callers=True)
+    large, small = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
+    os.write(large, bytes(16 * MIB))
+    expect(attempt(os.write, small, b"x", seconds=30) == 1, "the append waits for a part that does not come")
+
+
+@known_issue("long-calls-are-split", sometimes=True)
+def test_an_overwrite_of_20_mib_changes_each_chunk_at_once(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(24 * MIB))
+    writer, reader = os.open(lab.path(0, "file"), os.O_WRONLY), os.open(lab.path(1, "file"), os.O_RDONLY)
+    # The kernel splits each call at 18 MiB.
+    writes = in_thread(lambda: [os.pwrite(writer, bytes([value]) * 20 * MIB, 2 * MIB) for value in range(10)])
+    while not writes.has_ended():
+        values = set(os.pread(reader, 2, 18 * MIB - 1))
+        expect(len(values) == 1, f"one read of one chunk mixes the writes {values}")
 
 
 def test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start(lab):

@@ -40,6 +40,7 @@ pub(crate) use appenders::Appenders;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
+pub use long_appends::AppendPart;
 pub(crate) use long_appends::{LongAppends, await_last_part};
 pub use merge::Merge;
 pub(crate) use merge::WriteBacks;

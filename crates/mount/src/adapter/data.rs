@@ -1,10 +1,11 @@
 //! Open files and their bytes.
 
 use std::cell::{Cell, LazyCell};
+use std::ops::Range;
 use std::sync::Arc;
 
 use catena_client::{
-    Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
+    AppendPart, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
 };
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,8 +14,10 @@ use super::growth::follows_from_open;
 use super::{AMBIGUOUS, Adapter, Answer, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
+use crate::fuse::caller::SystemCall;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{Arguments, caller};
+use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::read_buffers::BufferDropped;
 use crate::kernel::refusals::WriteId;
 use crate::kernel::write_kind::Received;
@@ -158,6 +161,7 @@ impl Adapter {
         if self.is_one_page_view(inode)? {
             return read(ReadKind::PageCache);
         }
+        let has_dropped = self.device.watch_drops(node);
         self.windows.note_page_read(node, bytes.clone());
         let mut lease = self.client.page_lease(handle, length).errno()?;
         let filled = loop {
@@ -181,12 +185,45 @@ impl Adapter {
             }
         };
         if filled.length() < length {
-            self.files.note_end_of_pages(node, request.offset + filled.length() as u64);
+            self.end_pages(node, header, &bytes, filled.length() as u64, has_dropped())?;
         }
         if self.client.is_open_for_writing(inode) {
             self.baselines.record(inode, node, request.offset, &filled.joined());
         }
         Ok(filled)
+    }
+
+    /// Call before a short answer to a page read, which tells the kernel where the file ends.
+    ///
+    /// The kernel ignores that if a drop or another short answer has overtaken the read, and keeps zeros up to its
+    /// remembered size. So if that size may be too large, the read had better fail. The kernel repeats read-ahead by itself,
+    /// but a page fault gives `SIGBUS`, which is right only past the end.
+    fn end_pages(
+        &self,
+        node: u64,
+        header: InHeader,
+        bytes: &Range<u64>,
+        length: u64,
+        is_overtaken: bool,
+    ) -> Result<()> {
+        let (end, is_read_ahead) = (bytes.start + length, !may_be_one_folio(bytes));
+        if self.files.may_be_longer_than(node, end) {
+            let call = move || caller::system_call(header.pid);
+            let must_fail = if length == 0 {
+                // Read-ahead past the end must not overtake the read of the last page.
+                !self.files.repeats_read_past_end(node, bytes) || is_read_ahead || is_overtaken
+            } else {
+                is_overtaken
+                    && (is_read_ahead || self.inspections.run(header, call) == Some(SystemCall::Splice))
+            };
+            if must_fail {
+                return Err(Errno::INTR);
+            } else if length == 0 {
+                self.device.count_as_drop(node);
+            }
+        }
+        self.files.note_end_of_pages(node, end, length > 0 && !is_overtaken);
+        Ok(())
     }
 
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
@@ -257,16 +294,19 @@ impl Adapter {
         let (expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
         let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
         let mut long_append = None;
-        if write.has_o_append() {
-            // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be
-            // found to confirm that, the write fails as on a kernel without the flag.
-            if expected_size.is_none() && found.is_none() {
-                return Err(Errno::OPNOTSUPP);
-            }
-            if may_go_on && !caller::is_in_other_namespace(header.pid) {
-                let call_bytes = || write.longer_append(&self.inspections);
-                long_append = self.client.keep_append_whole(handle, header.pid, call_bytes).errno()?;
-            }
+        // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be found to
+        // confirm that, the write fails as on a kernel without the flag.
+        if write.has_o_append() && expected_size.is_none() && found.is_none() {
+            return Err(Errno::OPNOTSUPP);
+        }
+        let is_full = u64::from(request.size) >= self.device.full_part_bytes();
+        let may_be_part =
+            if write.has_o_append() { may_go_on } else { is_full && expected_size == Some(offset) };
+        if may_be_part {
+            let part = AppendPart { thread: header.pid, bytes: request.size.into(), is_full };
+            let call_bytes =
+                || write.append_length(&self.inspections).or((!write.has_o_append()).then_some(0));
+            long_append = self.client.keep_append_whole(handle, part, call_bytes).errno()?;
         }
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {

@@ -150,6 +150,8 @@ pub enum SystemCall {
     },
     /// A call that checks an inode's attributes and follows no path, such as `fstat` or `fchmod`.
     OnDescriptor,
+    /// `sendfile`, `splice` or `copy_file_range`.
+    Splice,
     /// `access`, `chdir` and their relatives, which send no request after the kernel has checked the mode.
     PermissionCheck {
         /// What the last inode of the path must allow: some of `R_OK`, `W_OK` and `X_OK`.
@@ -258,6 +260,7 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_io_destroy, _) => SystemCall::IoDestroy,
+        (libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _) => SystemCall::Splice,
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
         (libc::SYS_fcntl, &[_, command, ..]) if command as i32 == libc::F_SETLKW => {
             SystemCall::AwaitProcessLock

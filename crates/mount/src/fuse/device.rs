@@ -3,6 +3,7 @@
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -32,6 +33,7 @@ const UNNEGOTIATED_PAGES: usize = 32;
 const MAX_BACKGROUND_REQUESTS: u16 = 1536;
 /// Beyond this many, the kernel reads ahead only where a thread is waiting.
 const CONGESTION_THRESHOLD: u16 = 256;
+const DROP_COUNTERS: usize = 251;
 
 /// `FUSE_ATOMIC_O_TRUNC` is left out on purpose. Without it, the kernel follows an `OPEN` with a truncate, under its inode
 /// lock. With it, the kernel zeroes its size some time after the reply, and so can undo a later write's.
@@ -66,6 +68,8 @@ fn wanted_capabilities() -> u64 {
 pub struct Device {
     descriptor: OwnedFd,
     negotiated: Negotiated,
+    /// How many drops have begun and ended, for the nodes with each remainder.
+    drops: [[AtomicU64; 2]; DROP_COUNTERS],
 }
 
 /// What was agreed with the kernel at mount time. The supervisor tells each serving process, of any later release too.
@@ -125,7 +129,7 @@ impl Device {
 
     /// A device that another process has negotiated.
     pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
-        Self { descriptor, negotiated }
+        Self { descriptor, negotiated, drops: std::array::from_fn(|_| Default::default()) }
     }
 
     pub fn negotiated(&self) -> Negotiated {
@@ -142,6 +146,11 @@ impl Device {
     /// allowed for the pages that the segments of a vector fill only in part.
     pub fn min_part_bytes(&self) -> u64 {
         (self.negotiated.max_request_pages / 2 * page_size()) as u64
+    }
+
+    /// The least that a request holds when the kernel has filled it from a single buffer.
+    pub fn full_part_bytes(&self) -> u64 {
+        (self.negotiated.max_request_pages.saturating_sub(1) * page_size()) as u64
     }
 
     /// Waits for a request, and returns its length. Its start is left in `slot` as well as in `buffer`. Returns `None` if
@@ -207,14 +216,32 @@ impl Device {
         // A length of zero reaches to the end of the file.
         let length = if bytes.end > i64::MAX as u64 { 0 } else { bytes.end - bytes.start };
         let pages = InvalInodeOut { node, offset: bytes.start as i64, length: length as i64 };
-        // It fails only if the kernel does not have the file, and then it has no pages of it either.
-        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, pages.as_bytes());
+        self.invalidate(pages);
     }
 
     /// Makes the kernel ignore the attributes in the replies that it has yet to act on. This waits for nothing.
     pub fn drop_attributes(&self, node: u64) {
-        let no_pages = InvalInodeOut { node, offset: -1, length: 0 };
-        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes());
+        self.invalidate(InvalInodeOut { node, offset: -1, length: 0 });
+    }
+
+    fn invalidate(&self, message: InvalInodeOut) {
+        let [begun, ended] = &self.drops[message.node as usize % DROP_COUNTERS];
+        begun.fetch_add(1, SeqCst);
+        // It fails only if the kernel does not have the file, and then it has no pages of it either.
+        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes());
+        ended.fetch_add(1, SeqCst);
+    }
+
+    /// For a reply that has the same effect on the replies in flight.
+    pub fn count_as_drop(&self, node: u64) {
+        self.drops[node as usize % DROP_COUNTERS].iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
+    }
+
+    /// Returns a test of whether the node's pages or attributes may have been dropped since now, or are being dropped.
+    pub fn watch_drops(&self, node: u64) -> impl Fn() -> bool {
+        let [begun, ended] = &self.drops[node as usize % DROP_COUNTERS];
+        let ended = ended.load(SeqCst);
+        move || begun.load(SeqCst) > ended
     }
 
     /// Waits until the kernel's lock on the directory `parent` has been free, and returns whether that is certain. The

@@ -1,6 +1,7 @@
 //! The state that [`files`](super::files) keeps for one FUSE node, and how a successor process gets it.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use catena_client::Attributes;
@@ -10,6 +11,7 @@ use super::access::Access;
 use super::records::{FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::Sizes;
+use crate::fuse::caller;
 
 /// Bounds the work of saving a change. After a crash, the sizes between merged ranges count as possible.
 const MAX_SAVED_RANGES: usize = 8;
@@ -27,6 +29,12 @@ pub struct KernelFile {
     pub min_size_before_growth: Option<u64>,
     /// The kernel's size, unless it ignored an answer.
     pub latest: u64,
+    /// The kernel may have ignored an answer that lowered `latest`.
+    #[serde(skip)]
+    pub may_exceed_latest: bool,
+    /// The page reads that have lain past the end of the file since the kernel last learned it.
+    #[serde(skip)]
+    pub reads_past_end: Vec<Range<u64>>,
     pub sizes: Sizes,
     #[serde(skip)]
     pub refusals: Refusals,
@@ -44,6 +52,9 @@ pub struct KernelFile {
     pub forcing_thread: Option<u32>,
     #[serde(skip)]
     pub forced_at: Option<Instant>,
+    /// The highest number of a write, whose caller had the inode lock.
+    #[serde(skip)]
+    pub latest_write: u64,
     /// The size was raised while a forced update was in progress, whose reply may lower it again.
     #[serde(skip)]
     pub is_update_overtaken: bool,
@@ -64,6 +75,14 @@ impl KernelFile {
 
     pub fn is_being_forced(&self) -> bool {
         self.forced_updates_begun > self.forced_updates_answered
+    }
+
+    /// Whether the caller of the last forced update may have yet to apply it, and `/proc` cannot tell. It holds the inode
+    /// lock until then.
+    pub fn may_be_forced_unseen(&self) -> bool {
+        self.forcing_thread.is_some_and(caller::is_in_other_namespace)
+            && self.latest_write < self.forcing_request
+            && self.forced_at.is_some_and(|at| at.elapsed() < MAX_WAKE_UP_DELAY)
     }
 
     /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
@@ -105,6 +124,7 @@ impl KernelFile {
     }
 
     pub fn set_latest(&mut self, size: u64) {
+        self.may_exceed_latest |= size < self.latest;
         self.latest = size;
         if size < self.min_size {
             self.min_size = size;
@@ -155,6 +175,7 @@ impl SavedFile {
                 state.sizes.abandon_raises();
                 // The time of the last write is not saved.
                 state.written_at = Some(now);
+                state.may_exceed_latest = true;
                 (node, Box::new(Self { state, resizing: None, saved }))
             })?;
         let mut files = HashMap::with_capacity(count);

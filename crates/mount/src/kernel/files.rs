@@ -140,7 +140,8 @@ impl Files {
     pub fn check_write(&self, node: u64, request: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
         let Some(file) = table.get_mut(&node) else { return (Some(write.start), false) };
-        file.narrow(|KernelFile { sizes, refusals, .. }| {
+        file.narrow(|KernelFile { sizes, refusals, latest_write, .. }| {
+            *latest_write = request.max(*latest_write);
             let expected_size = sizes.check_write(write, self.device.min_part_bytes());
             let overtaken_size = refusals.was_possible_for(write.start, request).then_some(write.start);
             (overtaken_size.or(expected_size), sizes.is_extended_by(write.end))
@@ -204,7 +205,7 @@ impl Files {
             file.forcing_request = request;
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
-            file.min_size_before_growth = None;
+            (file.min_size_before_growth, file.may_exceed_latest) = (None, false);
             file.access = Access::certain(attributes);
         });
     }
@@ -266,9 +267,33 @@ impl Files {
         self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size)
     }
 
-    /// The kernel takes a short answer to a read of pages for the end of the file.
-    pub fn note_end_of_pages(&self, node: u64, end: u64) {
-        self.change(node, |file| file.note_end_of_pages(end));
+    pub fn may_be_longer_than(&self, node: u64, size: u64) -> bool {
+        self.get(node).is_some_and(|file| file.may_exceed_latest || size < file.latest)
+    }
+
+    /// Notes a page read that lies past the end of the file. Returns whether an earlier one covered its start.
+    pub fn repeats_read_past_end(&self, node: u64, bytes: &Range<u64>) -> bool {
+        const MAX_READS: usize = 64;
+        let note = |KernelFile { reads_past_end: reads, .. }: &mut KernelFile| {
+            let is_repeated = reads.iter().any(|read| read.contains(&bytes.start));
+            if !is_repeated {
+                reads.truncate(MAX_READS - 1);
+                reads.insert(0, bytes.clone());
+            }
+            is_repeated
+        };
+        self.table.lock().get_mut(&node).is_none_or(|file| file.narrow(note))
+    }
+
+    /// The kernel takes a short answer to a read of pages for the end of the file. `is_exact` says that `end` is the
+    /// file's size, and that no drop will make the kernel ignore it.
+    pub fn note_end_of_pages(&self, node: u64, end: u64, is_exact: bool) {
+        self.change(node, |file| {
+            file.note_end_of_pages(end);
+            if is_exact {
+                (file.may_exceed_latest, file.reads_past_end) = (false, Vec::new());
+            }
+        });
     }
 
     /// Serves a request that fills the pages of `bytes`.
@@ -573,9 +598,12 @@ impl Files {
                 .filter(|&forcing_thread| forcing_thread != thread)
                 .into_iter()
                 .for_each(caller::await_progress);
+            // That update would undo this raise, so the next answer must raise the size again.
+            let is_lasting = !now.may_be_forced_unseen();
             raise_size(size);
             self.change(node, |file| {
-                if file.shrinks == before.shrinks
+                if is_lasting
+                    && file.shrinks == before.shrinks
                     && file.forced_updates_begun == before.forced_updates_answered
                 {
                     (file.min_size, file.forcing_thread) = (file.min_size.max(size), None);

@@ -72,7 +72,7 @@ fn end_read_ahead(waiting: &mut BTreeMap<u64, Waiting>) {
 }
 
 /// Outside read-ahead the kernel reads one folio at a time: a page, or on some kernels an aligned group of pages.
-fn may_be_one_folio(bytes: &Range<u64>) -> bool {
+pub fn may_be_one_folio(bytes: &Range<u64>) -> bool {
     let length = bytes.end - bytes.start;
     length.is_power_of_two() && bytes.start.is_multiple_of(length)
 }

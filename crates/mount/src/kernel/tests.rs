@@ -285,3 +285,16 @@ fn a_million_files_are_looked_up_and_restored() {
     // Freeing it all takes longer than the measurement.
     std::mem::forget((unsaved, first, second));
 }
+
+#[test]
+fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
+    let process = Process::first();
+    let (files, node, hidden) = (&process.files, process.look_up("a", &file(50)), 0);
+    files.force_update(node, hidden, || files.note_forced_update(node, 10, &file(0)));
+    let forced_at = Instant::now();
+    files.getattr(node, hidden, || Ok(file(100))).unwrap();
+    assert!(files.may_be_shorter_than(node, 100) || forced_at.elapsed().as_millis() > 500);
+    files.check_write(node, 12, &(0..1));
+    files.getattr(node, hidden, || Ok(file(100))).unwrap();
+    assert!(!files.may_be_shorter_than(node, 100));
+}

@@ -67,16 +67,18 @@ impl Received<'_> {
         Received { header: self.header, request: self.request, bytes: &[], may_go_on: self.may_go_on }
     }
 
-    /// The length of the caller's synchronous append, if that is more than this request holds.
-    pub fn longer_append(self, inspections: &Inspections) -> Option<u64> {
-        let (Self { header, request, .. }, without_bytes) = (self, self.without_bytes());
-        let length = inspections.run(header, move || {
+    /// The length of the caller's synchronous append, or 0 if it is in another call. `None` if it cannot be inspected.
+    pub fn append_length(self, inspections: &Inspections) -> Option<u64> {
+        let (header, without_bytes) = (self.header, self.without_bytes());
+        if caller::is_in_other_namespace(header.pid) {
+            return None;
+        }
+        inspections.run(header, move || {
             let SystemCall::Write(write) = caller::system_call(header.pid)? else { return Some(0) };
             let is_this_append = without_bytes.is_append(&write)
                 && caller::position_in(header.pid, write.descriptor?, header.node).is_some();
             if is_this_append { CallerMemory::new(header.pid).length(&write) } else { Some(0) }
-        });
-        length.filter(|&length| length > request.size.into())
+        })
     }
 
     pub fn has_o_append(self) -> bool {
