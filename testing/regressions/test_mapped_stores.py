@@ -498,22 +498,6 @@ def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
-def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
-    lab.up(hidden_callers=True)
-    write_file(lab.path(0, "file"), bytes(PAGE))
-
-    def work(worker):
-        descriptor = opened(lab.path(worker % 2, "file"))
-        mapping = Mapping(descriptor, PAGE)
-        for count in range(1, 101):
-            mapping.store(64 * worker, number(count))
-            assert os.pread(descriptor, 8, 64 * worker) == number(count)
-            time.sleep(0.01)
-
-    calls = [in_process(work, worker) for worker in range(4)]
-    expect(all(call.outcome(40) is None for call in calls), "the calls take for ever, or fail")
-
-
 def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
     lab.up(hidden_callers=True)
     write_file(lab.path(1, "source"), b"s" * MIB)

@@ -211,3 +211,28 @@ impl Hold<'_> {
 fn is_blocked(status: &Path) -> bool {
     std::fs::read_to_string(status).is_ok_and(|status| status.contains("\nState:\tD"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a read of 16 pages may still be answered after it has outlasted a hold.
+    fn may_reply_after_hold(whole_pages: usize, has_lease: bool, may_wait: bool) -> bool {
+        let pages = Arc::new(PinnedPages::default());
+        let read = pages.begin_read(InHeader { unique: 2, node: 7, ..InHeader::default() }, 16 * page_size());
+        let hold = pages.hold(InodeId(7), Unchanged { whole_pages, is_any: true }).unwrap();
+        hold.await_reads(|_| true, |_| has_lease, || may_wait);
+        read.may_reply(&[])
+    }
+
+    #[test]
+    fn a_stalled_read_fails_only_if_its_buffer_fits_the_unchanged_pages() {
+        assert!(!may_reply_after_hold(16, true, false));
+        assert!(may_reply_after_hold(3, true, false));
+    }
+
+    #[test]
+    fn a_read_that_may_be_waiting_for_the_drop_is_neither_awaited_nor_refused() {
+        assert!(may_reply_after_hold(16, false, true));
+    }
+}
