@@ -18,8 +18,13 @@ use crate::{CHUNK, Random};
 
 pub const WORKLOAD: Workload = Workload { name: "resize", start, audit, check };
 
-const FILES: [(&str, Flush); 2] =
-    [("resize/buffered", Flush::OnRequest), ("resize/synchronous", Flush::Always)];
+/// Nobody opens this to append, since the other hosts would then buffer no write to it.
+const UNAPPENDED: &str = "resize/unappended";
+const FILES: [(&str, Flush); 3] = [
+    ("resize/appended", Flush::OnRequest),
+    (UNAPPENDED, Flush::OnRequest),
+    ("resize/synchronous", Flush::Always),
+];
 const WINDOW: u64 = 128 << 10;
 const WINDOWS: [u64; 5] = [0, CHUNK - WINDOW, CHUNK, 2 * CHUNK - WINDOW, 2 * CHUNK];
 
@@ -55,15 +60,20 @@ fn watch_mapping(recorder: &Recorder, host: u16, path: &str, random: &mut Random
 
 fn keep_changing(recorder: &Recorder, path: &str, flush: Flush, random: &mut Random) -> Outcome {
     let mut open = |host, access| recorder.open(host, path, Mode { flush, ..either(access, random) });
-    let both = |host| Ok((open(host, Access::Update)?, open(host, Access::Append)?));
+    let both = |host| {
+        Ok((
+            open(host, Access::Update)?,
+            (path != UNAPPENDED).then(|| open(host, Access::Append)).transpose()?,
+        ))
+    };
     let files = recorder.spared().into_iter().map(both).collect::<Outcome<Vec<_>>>()?;
     let mut size = 0;
     loop {
         let (file, appender) = files.choose(random).expect("some hosts are spared");
         for _ in 0..random.random_range(1..6) {
-            size = match random.random_bool(0.3) {
-                true => append(appender, size, recorder.stamp(), random)?,
-                false => change(file, size, recorder.stamp(), random)?,
+            size = match appender.as_ref().filter(|_| random.random_bool(0.3)) {
+                Some(appender) => append(appender, size, recorder.stamp(), random)?,
+                None => change(file, size, recorder.stamp(), random)?,
             };
         }
         // Without a look, the next host's change meets this one's while they are still on their way.
@@ -180,6 +190,12 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         let uncertain = changes.iter().any(|change| history.may_be_lost(change));
         let looks = calls.iter().filter(|call| matches!(call.request, Request::Read { .. } | Request::Stat));
         let looks = looks.filter(|look| look.answered() && !(uncertain && history.is_audit(look)));
+        // An owner's own readers see a write that is still being committed, and that the crash may then cut short.
+        let cut_short = changes.last().copied().filter(|last| last.writes() && !last.answered());
+        let looks = looks.filter(|look| {
+            history.is_audit(look)
+                || cut_short.is_none_or(|write| write.host != look.host || look.end < write.start)
+        });
         let what = "a read or a size is not that of the file at any moment of the call";
         let sequence = Sequence::new(Content::default(), changes, Content::apply);
         let looks = looks.map(|look| (*look, ())).collect();
