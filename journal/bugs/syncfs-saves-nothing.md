@@ -14,7 +14,7 @@ Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a p
 | What hung | What prevents it |
 |---|---|
 | The supervisor, when it unmounted while nobody served | It keeps a descriptor of the mount until it exits |
-| A mount's process that was killed as the last in its mount namespace | Each process keeps a descriptor of the namespace |
+| A mount's process that was killed as the last in its mount namespace | Each process keeps a descriptor of the namespace, queued on a socket so that it is closed after a `/dev/fuse` that is on its way to a new supervisor |
 | `umount`, while a restarted serving process waited for the cluster | The supervisor keeps a detached copy of the mount until that process serves |
 
 **Still open** before Linux 6.18, without root, and without a loop device, as in most containers. The mount then logs a warning. Only giving up write-behind would help there.

@@ -5,16 +5,19 @@
 //! the mount itself while it has `/dev/fuse` open, and should be nobody while no process serves.
 
 use std::fs::File;
-use std::io::Error;
-use std::mem::ManuallyDrop;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::io::{Error, IoSlice};
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{CWD, MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::io::FdFlags;
 use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 const MIN_KERNEL: (u32, u32) = (6, 18);
@@ -95,11 +98,24 @@ pub(super) fn prepare() -> Result<LoopDevice> {
     let version = numbers.next().flatten().zip(numbers.next().flatten());
     ensure!(version >= Some(MIN_KERNEL), "that needs Linux 6.18 or later, and this is {release}");
     let device = LoopDevice::new()?;
-    // The last process of a mount namespace otherwise unmounts before the kernel has closed its files. The serving
-    // processes inherit this descriptor, whatever their release.
-    let namespace = rustix::fs::open("/proc/self/ns/mnt", OFlags::PATH, Mode::empty());
-    std::mem::forget(namespace.context("cannot open the mount namespace")?);
+    hold_namespace().context("cannot keep the mount namespace")?;
     Ok(device)
+}
+
+/// The last process of a mount namespace otherwise unmounts before the kernel has closed its files.
+///
+/// An exiting process closes a file that is queued on a socket only after its own descriptors, and `/dev/fuse` may be such a
+/// file. So the namespace is queued on a socket too. Every later process of the mount inherits that socket.
+fn hold_namespace() -> std::io::Result<()> {
+    let namespace = File::open("/proc/self/ns/mnt")?;
+    let (sender, holder) = UnixStream::pair()?;
+    let (mut space, sent) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [namespace.as_fd()]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&sent));
+    rustix::net::sendmsg(&sender, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
+    rustix::io::fcntl_setfd(&holder, FdFlags::empty())?;
+    std::mem::forget(holder);
+    Ok(())
 }
 
 /// Keeps anyone else's reference to the mount from being the last, without making the mount busy. Unless it is released, it
