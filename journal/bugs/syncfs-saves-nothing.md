@@ -7,7 +7,7 @@
 **Cause.** `fuse_sync_fs` in the kernel's `fs/fuse/inode.c` returns 0 at once unless `fc->sync_fs` is set. It is set for virtiofs and, from Linux 6.18, for mounts of the type `fuseblk`.
 
 **Fix.** A writable mount has that type, on an empty loop device, wherever it can. It answers by writing back mapped pages and syncing every file, and fails while any file has an error that no sync has reported.
-Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a plain mount.
+Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a plain mount. So does `catena lab up` without `--syncfs`, because a lab's mounts get paused on machines that have other work.
 
 `fuseblk` brings a danger. Whoever drops the last reference to such a mount waits for the answer to `FUSE_DESTROY`, and cannot be killed. On Linux 7.3 three things hung, and no longer do:
 
@@ -21,7 +21,7 @@ Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a p
 A page that the mount kept dirty would tell it of a `syncfs`, but the call does not wait for that page: `sync_inodes_sb` returns at once for a file system with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets.
 `FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 
-**Cost.** Each mount uses a loop device, and has that device's number. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits for one that is frozen, unless it has `-f`.
+**Cost.** Each mount uses a loop device, and has that device's number, so its directory in `/sys/fs/fuse/connections` is `major << 20 | minor` and not the minor number alone. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits for one that is frozen, unless it has `-f`.
 The previous release's `catena remount` does not find such a mount, so [roll it back first](../../docs/install.md#installing-another-release).
 
 **Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` is expected to fail. The five tests after it cover the fix.

@@ -35,7 +35,7 @@ def lab():
     lab = Lab(Path(tempfile.mkdtemp(prefix="catena-python-")))
     lab.directory.chmod(0o755)
     try:
-        lab.run("up", "--servers=4", "--drives=1", "--mounts=3", "--volumes=2")
+        lab.run("up", "--servers=4", "--drives=1", "--mounts=3", "--volumes=2", "--syncfs")
         os.environ.update(setting.split("=", 1) for setting in shlex.split(lab.run("env"))[1:])
         yield lab
         fsspec.filesystem("catena").client.close()

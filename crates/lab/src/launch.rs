@@ -86,7 +86,8 @@ fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
     if !is_given("--max-request-kib") {
         command.env("CATENA_ALLOW_SPLIT_CALLS", "true");
     }
-    // Not a flag, which releases without a supervisor would refuse.
+    // Not flags, which older releases would refuse.
+    command.env("CATENA_SYNCFS", plan.syncfs.to_string());
     command.env("CATENA_MOUNT_PID_FILE", lab.directory.pid_file(node));
     command.arg(lab.directory.mount(node.index));
     command

@@ -55,6 +55,11 @@ pub struct Options {
     /// [default: $CATENA_LAB_CONFINE_MOUNTS]
     #[arg(long, value_name = "HOW")]
     pub confine_mounts: Option<Confinement>,
+    /// Have the mounts answer `syncfs`, as `catena mount` does by default. While such a mount is paused, `sync` hangs
+    /// for the whole machine [default: false]
+    #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub syncfs: Option<bool>,
     /// Pass a flag to every node of a kind, as in storage=--encrypt-bulk; may be repeated
     #[arg(long = "flag", value_name = "KIND=FLAG")]
     pub flags: Vec<Flag>,
@@ -96,6 +101,8 @@ pub struct Plan {
     pub flags: Vec<Flag>,
     #[serde(default)]
     pub confine_mounts: Confinement,
+    #[serde(default)]
+    pub syncfs: bool,
     /// How many servers the cluster was formed from.
     pub(crate) founders: u16,
     pub(crate) subnet: Ipv4Addr,
@@ -126,6 +133,7 @@ impl Plan {
             cache_mib: None,
             flags: Vec::new(),
             confine_mounts: Confinement::from_environment()?,
+            syncfs: false,
             founders: servers,
             subnet,
             port,
@@ -151,6 +159,7 @@ impl Plan {
             cache_mib: options.cache_mib.or(self.cache_mib),
             flags: if options.flags.is_empty() { self.flags.clone() } else { options.flags.clone() },
             confine_mounts: options.confine_mounts.unwrap_or(self.confine_mounts),
+            syncfs: options.syncfs.unwrap_or(self.syncfs),
             ..self.clone()
         };
         ensure!((1..=MAX_SERVERS).contains(&plan.servers), "--servers must be from 1 to {MAX_SERVERS}");

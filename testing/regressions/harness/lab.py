@@ -31,6 +31,7 @@ class Lab:
             f"--mounts={mounts}",
             f"--cache-mib={cache_mib}",
         ]
+        os.environ.setdefault("CATENA_SYNCFS", "true")  # the previous release would refuse a flag
         self.do("up", *sizes, "--confine-mounts", "pid-namespace" if hidden_callers else "none", *options)
         os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
 
