@@ -16,7 +16,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
@@ -53,6 +52,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
+| [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
@@ -79,6 +79,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
+| [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
 | [A sync missed the loss of appends that had outlasted their writer's lease](sync-missed-appends-that-outlasted-their-lease.md) | lost data |

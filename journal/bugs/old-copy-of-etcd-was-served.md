@@ -24,7 +24,7 @@ If no drive takes a position within 0.5 s, the replies go out without it, becaus
 every manager and meta server, because any election in etcd looks like a restart. A meta server does not start before a storage
 server has reported, and waits up to 2 s for the rest. If a host died with the meta servers, reads wait up to 3 s after their restart. While a volume
 changes, each drive rewrites one small file a second. Each election takes one more commit. Each commit also waits for a sync on two drives: on a busy lab with etcd, the median `mkdir` went from 2.7-3.3 ms to 4.1-5.2 ms, in three alternating runs of 400.
-If all the drives hang, a commit waits 0.5 s about once in ten seconds. There are four new requests, new fields in heartbeats and
+If all the drives hang, a commit waits 0.5 s about once in ten seconds, and if meta is cut off from the servers, about once a second. There are four new requests, new fields in heartbeats and
 grants, two new files on each drive and new keys in the store, all of which the previous release ignores.
 
 **Test.** `testing/regressions/test_old_stores.py`, where `test_the_drives_show_that_etcd_has_lost_its_last_write_when_every_host_has_died` and the three tests after it cover the last two seconds.

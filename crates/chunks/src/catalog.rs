@@ -12,8 +12,8 @@ use std::sync::Arc;
 use catena_types::{ChainId, ChunkId, ChunkState};
 
 use crate::disk::runs::{Run, subtract};
-use crate::index::chain_range;
-use crate::record::{Change, Entry, Inventory, Key, Record};
+use crate::index::{Summary, chain_range};
+use crate::record::{Change, Entry, Inventory, Key, Record, StagedByChain};
 use crate::volume_bytes::VolumeBytes;
 
 /// Numbers changes in the log's order, from one, within one run of the process.
@@ -48,6 +48,7 @@ pub struct Catalog {
     pending_free: Vec<PendingFree>,
     pub inventory: Inventory,
     pub volume_bytes: VolumeBytes,
+    pub staged_versions: StagedByChain,
     /// Changes that wait for the log.
     pub queue: Vec<(Key, Change)>,
     /// The last change that has been queued for the log.
@@ -61,12 +62,13 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(inventory: Inventory, volume_bytes: VolumeBytes, staged: Vec<(Key, Entry)>) -> Self {
+    pub fn new(summary: Summary, volume_bytes: VolumeBytes, staged: Vec<(Key, Entry)>) -> Self {
+        let Summary { inventory, staged_versions, .. } = summary;
         let entries = staged
             .into_iter()
             .map(|(key, entry)| (key, CatalogEntry { entry, ..CatalogEntry::default() }))
             .collect();
-        Self { entries, inventory, volume_bytes, ..Self::default() }
+        Self { entries, inventory, volume_bytes, staged_versions, ..Self::default() }
     }
 
     pub fn catalog_entry(&self, key: Key) -> Option<&CatalogEntry> {
@@ -102,6 +104,7 @@ impl Catalog {
         let runs = catalog_entry.entry.runs_beyond(&after);
         self.inventory.account(key.0, &catalog_entry.entry, &after);
         self.volume_bytes.account(key, &catalog_entry.entry, &after);
+        self.staged_versions.account(key.0, change);
         (catalog_entry.entry, catalog_entry.changed) = (after, ticket);
         if !runs.is_empty() {
             self.pending_free.push(PendingFree { key, runs, ticket });

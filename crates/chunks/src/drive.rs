@@ -5,10 +5,10 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catena_types::heartbeat::{ChainInventory, Lineage, TermPosition, VolumeLineages};
+use catena_types::heartbeat::{ChainInventory, Lineage, NewestVersions, TermPosition, VolumeLineages};
 use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload, RangeDigest,
-    TargetId, Version,
+    StagedVersions, TargetId, Version,
 };
 
 use crate::cache::{BlockInfo, Cache};
@@ -111,9 +111,9 @@ impl Drive {
         Directory::lock(Arc::new(RealDisk), directory)?.identify(cluster)
     }
 
-    /// The newest version that the drive in `directory` has staged or committed in each chain, even if its index is
-    /// damaged. Returns `None` if that cannot be told.
-    pub fn newest_versions(directory: &Path) -> Option<Vec<(ChainId, Version)>> {
+    /// How far each chain has come on the drive in `directory`, even if its index is damaged. Returns `None` if that
+    /// cannot be told.
+    pub fn newest_versions(directory: &Path) -> Option<Vec<NewestVersions>> {
         crate::newest::read(&Directory::lock(Arc::new(RealDisk), directory).ok()?)
     }
 
@@ -302,6 +302,11 @@ impl Drive {
     /// For each chain, the newest version that was committed here, or an older one if the newest has been removed.
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
         self.engine.catalog.lock().inventory.newest_committed()
+    }
+
+    /// What each chain has durably staged here lately.
+    pub fn staged_versions(&self) -> Vec<(ChainId, StagedVersions)> {
+        Vec::from_iter(self.engine.catalog.lock().staged_versions.0.clone())
     }
 
     /// Reads and writes of data that are in progress or waiting.
@@ -584,6 +589,7 @@ impl Drive {
         let mut catalog = self.engine.catalog.lock();
         catalog.submit((chain, ChunkId::default()), Change::ForgetChain);
         catalog.inventory.forget(chain);
+        catalog.staged_versions.account(chain, &Change::ForgetChain);
         drop(catalog);
         self.engine.flush()
     }

@@ -92,7 +92,7 @@ impl Engine {
         newest.save(&index)?;
         let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);
         Ok(Self {
-            catalog: Catalog::new(index.summary()?.inventory, index.volume_bytes()?, index.staged()?).into(),
+            catalog: Catalog::new(index.summary()?, index.volume_bytes()?, index.staged()?).into(),
             space: load_space(&index, &data, capacity)?.into(),
             data,
             index,

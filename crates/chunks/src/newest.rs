@@ -1,11 +1,12 @@
 //! Tells how far each chain had come on a drive whose index is damaged. After an outage the manager must know whether
 //! such a drive took writes that the others have lost.
 //!
-//! Each checkpoint saves every chain's newest version in a file beside the index, and the log has the rest. If either is
+//! Each checkpoint saves every chain's newest versions in a file beside the index, and the log has the rest. If either is
 //! incomplete there is no answer, and never one that is too low.
 
 use std::collections::BTreeMap;
 
+use catena_types::heartbeat::NewestVersions;
 use catena_types::{ChainId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +15,15 @@ use crate::disk::directory::{Directory, LOG_FILE, NEWEST_FILE, decode_checked, e
 use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
 use crate::index::{Index, Summary};
 use crate::log::{Log, Position};
-use crate::record::Change;
+use crate::record::{Change, StagedByChain};
 
-/// A stored format. The default describes a new drive.
-#[derive(Default, Serialize, Deserialize)]
+/// A stored format.
+#[derive(Serialize, Deserialize)]
 struct Newest {
     checkpointed: Position,
     log_secret: u64,
     versions: BTreeMap<ChainId, Version>,
+    staged_versions: StagedByChain,
 }
 
 /// Absent if the drive had none, and no room to make one.
@@ -38,26 +40,32 @@ impl NewestFile {
     /// Call it after a checkpoint, before the log's pages are reused.
     pub fn save(&self, index: &Index) -> Result<()> {
         let Some(file) = &self.0 else { return Ok(()) };
-        let Summary { checkpointed, log_secret, inventory, .. } = index.summary()?;
+        let Summary { checkpointed, log_secret, inventory, staged_versions, .. } = index.summary()?;
         let versions = inventory.to_vec().into_iter().map(|it| (it.chain, it.highest)).collect();
-        let bytes = encode_checked(&Newest { checkpointed, log_secret, versions });
+        let bytes = encode_checked(&Newest { checkpointed, log_secret, versions, staged_versions });
         unless_full(file.write(0, &bytes).and_then(|()| file.sync()))?;
         Ok(())
     }
 }
 
-/// The newest version that the drive has staged or committed in each chain. It does not read the index.
-pub fn read(directory: &Directory) -> Option<Vec<(ChainId, Version)>> {
-    let saved = std::fs::read(directory.path().join(NEWEST_FILE)).unwrap_or_default();
-    let Newest { checkpointed, log_secret, mut versions } = decode_checked(&saved).unwrap_or_default();
+/// It does not read the index.
+pub fn read(directory: &Directory) -> Option<Vec<NewestVersions>> {
+    let saved = std::fs::read(directory.path().join(NEWEST_FILE)).ok()?;
+    let Newest { checkpointed, log_secret, mut versions, mut staged_versions } = decode_checked(&saved)?;
     let pages = directory.open(LOG_FILE).ok()?.length().ok()? / PAGE_BYTES as u64;
     let log = Log::open(directory, pages, log_secret).ok()?;
     let replay = log.replay(checkpointed).ok().filter(|replay| log.has_batch_before(replay.end))?;
     for ((chain, _), change) in replay.changes {
+        staged_versions.account(chain, &change);
         if let Change::Stage(record) | Change::Replace(Some(record)) = change {
             let newest = versions.entry(chain).or_default();
             *newest = record.state.version.max(*newest);
         }
     }
-    Some(versions.into_iter().collect())
+    let of_chain = |(chain, highest)| NewestVersions {
+        chain,
+        highest,
+        staged: staged_versions.0.remove(&chain).unwrap_or_default(),
+    };
+    Some(versions.into_iter().map(of_chain).collect())
 }

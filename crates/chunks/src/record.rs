@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::heartbeat::ChainInventory;
-use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState, Version};
+use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState, StagedVersions, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
@@ -208,6 +208,20 @@ impl Inventory {
 
     pub fn to_vec(&self) -> Vec<ChainInventory> {
         self.totals.values().copied().collect()
+    }
+}
+
+/// What each chain has staged here lately.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct StagedByChain(pub BTreeMap<ChainId, StagedVersions>);
+
+impl StagedByChain {
+    pub fn account(&mut self, chain: ChainId, change: &Change) {
+        match change {
+            Change::Stage(record) => self.0.entry(chain).or_default().add(record.state.version),
+            Change::ForgetChain => drop(self.0.remove(&chain)),
+            Change::Commit | Change::Abort | Change::Replace(_) => {}
+        }
     }
 }
 

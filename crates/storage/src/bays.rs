@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Drive, Error, Label, Options};
-use catena_types::heartbeat::{BayInfo, TargetReport};
-use catena_types::{Buffer, ChainId, ClusterId, TargetId, Version};
+use catena_types::heartbeat::{BayInfo, NewestVersions, TargetReport};
+use catena_types::{Buffer, ClusterId, TargetId};
 use catena_wire::spawn_at_default_priority;
 use parking_lot::RwLock;
 
@@ -83,7 +83,7 @@ enum Content {
 enum Damage {
     /// The drive could not be opened. It is reformatted only if opening it fails again. The fields are what can
     /// still be read of it: see [`BayInfo`].
-    AtOpening { target: Option<TargetId>, newest: Option<Vec<(ChainId, Version)>> },
+    AtOpening { target: Option<TargetId>, newest: Option<Vec<NewestVersions>> },
     /// This target found damage while it ran. It is reformatted even if it opens without error.
     Of(TargetId),
 }

@@ -14,7 +14,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Member, Release, TargetId, Version,
+    CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Member, Release, StagedVersions,
+    TargetId, Version,
 };
 
 /// How often a storage server reports to the manager.
@@ -111,8 +112,17 @@ pub struct BayInfo {
     pub problem: Option<String>,
     /// The target that is there, if it is so damaged that it cannot be opened, and is waiting to be reformatted.
     pub damaged: Option<TargetId>,
-    /// The newest version that the damaged target had staged or committed in each chain, if that can still be read.
-    pub newest: Option<Vec<(ChainId, Version)>>,
+    /// How far each chain had come on the damaged target, if that can still be read.
+    pub newest: Option<Vec<NewestVersions>>,
+}
+
+/// What a drive whose index is damaged can still tell of one chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewestVersions {
+    pub chain: ChainId,
+    /// The newest version that it had staged or committed.
+    pub highest: Version,
+    pub staged: StagedVersions,
 }
 
 /// One drive's part of a [`Heartbeat`].
@@ -162,6 +172,9 @@ pub struct TargetReport {
     pub lost_chains: Vec<ChainId>,
     /// The space that each volume's chunks take in the chains of which it is the head. Sent with `hot_files`.
     pub volume_bytes: Option<Vec<(u16, u64)>>,
+    /// Sent with the inventory, for comparison with a damaged drive's.
+    #[serde(default)]
+    pub staged_versions: Vec<(ChainId, StagedVersions)>,
 }
 
 /// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.

@@ -16,6 +16,7 @@ mod origins;
 mod payload;
 mod release;
 pub mod sabotage;
+mod staged_versions;
 mod stripe;
 mod time;
 
@@ -31,6 +32,7 @@ pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use origins::{Origin, Origins};
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
 pub use release::{Feature, FormatLevel, Release, ReleaseTooOld};
+pub use staged_versions::StagedVersions;
 pub use stripe::Stripe;
 pub use time::Moment;
 

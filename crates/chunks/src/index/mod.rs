@@ -31,7 +31,7 @@ use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
 use crate::log::Position;
-use crate::record::{Change, Entry, Inventory, Key, Record, encode};
+use crate::record::{Change, Entry, Inventory, Key, Record, StagedByChain, encode};
 use crate::volume_bytes::VolumeBytes;
 use crate::{Error, Result};
 
@@ -58,6 +58,8 @@ pub struct Summary {
     pub log_secret: u64,
     /// `None` if the previous release wrote the summary last.
     pub volume_bytes: Option<VolumeBytes>,
+    /// Empty if the previous release wrote the summary last.
+    pub staged_versions: StagedByChain,
 }
 
 /// The open B-tree. Any thread may read it, but the caller must run only one change at a time.
@@ -156,9 +158,9 @@ impl Index {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        // An older summary lacks its last map, its secret or the volumes' bytes, and a zero byte stands for each.
+        // An older summary lacks its last map or some of the fields after that, and a zero byte stands for each.
         let table = self.tree.begin_read()?.open_table(SUMMARY)?;
-        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0, 0, 0]].concat()));
+        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0; 4]].concat()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
     }
 
@@ -299,13 +301,14 @@ fn checkpointed_position(transaction: &ReadTransaction) -> Result<Position> {
 /// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
 fn apply(
     transaction: &WriteTransaction,
-    Summary { inventory, volume_bytes, .. }: &mut Summary,
+    Summary { inventory, volume_bytes, staged_versions, .. }: &mut Summary,
     digests: &mut Digests<'_>,
     changes: &[(Key, Change)],
 ) -> Result<()> {
     let (mut committed, mut staged) = (transaction.open_table(COMMITTED)?, transaction.open_table(STAGED)?);
     let mut outcomes = std::collections::BTreeMap::<Key, (Entry, Entry)>::new();
     for &(key, ref change) in changes {
+        staged_versions.account(key.0, change);
         if matches!(change, Change::ForgetChain) {
             inventory.forget(key.0);
             continue;

@@ -196,12 +196,13 @@ impl Log {
     }
 
     /// Whether the batch before `end` is still in the ring, or else the log has never been written. If not, a replay that
-    /// stopped at `end` began at a place that has been reused. Call it after [`Self::replay`].
+    /// stopped at `end` began at a place that has been reused. The mirror does not count, because the previous release
+    /// reuses the log's pages and leaves the mirror's. Call it after [`Self::replay`].
     pub fn has_batch_before(&self, end: Position) -> bool {
         let claims = self.claims.lock();
-        let mut numbers = claims.iter().flatten().flatten();
+        let mut numbers = claims.iter().filter_map(|&[in_log, _]| in_log);
         match end.batches.checked_sub(1) {
-            Some(last) => numbers.any(|&number| number == last),
+            Some(last) => numbers.any(|number| number == last),
             None => numbers.next().is_none(),
         }
     }
@@ -213,7 +214,7 @@ impl Log {
             |page: usize| rings.each_ref().map(|ring| claimed_number(&ring.0[page * PAGE_BYTES..]));
         *self.claims.lock() = (0..self.pages as usize).map(claims_at).collect();
         let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
-        while let Some(batch) = batch_at(&rings, end)? {
+        while let Some(batch) = batch_at(&rings, end, self.secret)? {
             match batch.data {
                 BatchData::InDataFiles => pieces.clear(),
                 BatchData::Inline(more) => pieces.extend(more),
@@ -222,12 +223,9 @@ impl Log {
             end = Position { batches: end.batches + 1, pages: end.pages + batch.pages };
         }
         // A write that the disk lost or zeroed looks like the end of the log. Only a later batch reveals it.
-        let is_sealed = |batch: &Batch| {
-            batch.changes.first().is_some_and(|(key, _)| *key == seal(self.secret, batch.number))
-        };
         let later_in = |ring: &Ring| {
             let batch = |page| ring.batch(page, |number| number > end.batches).ok()?;
-            (0..self.pages).filter_map(batch).find(is_sealed)
+            (0..self.pages).filter_map(batch).find(|batch| batch.is_sealed(self.secret))
         };
         match rings.iter().find_map(later_in) {
             Some(later) => {
@@ -244,14 +242,15 @@ fn seal(secret: u64, batch: u64) -> Key {
 }
 
 /// The batch at `at`, from the log or else from its mirror. It is an error if both have a bad sector there.
-fn batch_at([log, mirror]: &[Ring; 2], at: Position) -> Result<Option<Batch>> {
+/// The mirror's must be sealed, because the previous release leaves that file behind when it reformats a drive.
+fn batch_at([log, mirror]: &[Ring; 2], at: Position, secret: u64) -> Result<Option<Batch>> {
     let read = |ring: &Ring| ring.batch(at.pages, |number| number == at.batches);
     let is_log_bad = match read(log) {
         Ok(Some(batch)) => return Ok(Some(batch)),
         outcome => outcome.is_err(),
     };
     match read(mirror) {
-        Ok(Some(batch)) => {
+        Ok(Some(batch)) if batch.is_sealed(secret) => {
             tracing::warn!(batch = at.batches, "the log has a bad sector; reading its mirror");
             Ok(Some(batch))
         }
@@ -287,6 +286,10 @@ struct Batch {
 }
 
 impl Batch {
+    fn is_sealed(&self, secret: u64) -> bool {
+        self.changes.first().is_some_and(|(key, _)| *key == seal(secret, self.number))
+    }
+
     fn decode(number: u64, body: &[u8]) -> Option<Self> {
         let (data, mut rest) = postcard::take_from_bytes(body).ok()?;
         let mut changes = Vec::new();

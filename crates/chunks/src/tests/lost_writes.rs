@@ -3,7 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use catena_types::checksum;
+use catena_types::heartbeat::NewestVersions;
+use catena_types::{StagedVersions, checksum};
 
 use super::model::{Contents, Workload};
 use super::power::{Edit, Event, Image, Recorder};
@@ -321,11 +322,57 @@ fn a_drive_without_its_index_tells_its_newest_versions_or_nothing() {
     (1..last).for_each(|sequence| write(&drive, 0, sequence, patch).unwrap());
     let reservation = drive.reserve(CHAIN, chunk(0), patch).unwrap();
     drive.stage(reservation, state(last, 10), &payload(last, 0, 10)).unwrap();
+    let staged = StagedVersions::from_iter((1..=last).map(version));
+    assert_eq!(drive.staged_versions(), [(CHAIN, staged.clone())]);
     drop(drive);
     fs::write(path.join("index"), b"").unwrap();
-    assert_eq!(Drive::newest_versions(path), Some(vec![(CHAIN, version(last)), (idle, version(7))]));
+    let newest = vec![
+        NewestVersions { chain: CHAIN, highest: version(last), staged },
+        NewestVersions { chain: idle, highest: version(7), staged: StagedVersions::default() },
+    ];
+    assert_eq!(Drive::newest_versions(path), Some(newest));
     fs::write(path.join("newest"), early).unwrap();
     assert_eq!(Drive::newest_versions(path), None, "the file is older than the log's ring");
     fs::remove_file(path.join("newest")).unwrap();
     assert_eq!(Drive::newest_versions(path), None, "the previous release wrote no such file");
+}
+
+#[test]
+fn a_drive_remembers_that_a_write_overtook_another() {
+    let (directory, patch) = (scratch(), Patch { offset: 0, length: 10, ..Patch::EMPTY });
+    let drive = open_on(Arc::new(RealDisk), directory.path()).unwrap();
+    [1, 3].into_iter().for_each(|sequence| write(&drive, sequence, sequence, patch).unwrap());
+    drop(drive);
+    let drive = open_on(Arc::new(RealDisk), directory.path()).unwrap();
+    assert_eq!(drive.staged_versions(), [(CHAIN, [1, 3].map(version).into_iter().collect())]);
+}
+
+#[test]
+fn a_drive_without_its_index_tells_nothing_if_the_previous_release_has_reused_its_log() {
+    let (directory, patch) = (scratch(), Patch { offset: 0, length: 10, ..Patch::EMPTY });
+    let path = directory.path();
+    let write_all = |sequences: std::ops::Range<u64>| {
+        let drive = open_on(Arc::new(RealDisk), path).unwrap();
+        sequences.into_iter().for_each(|sequence| write(&drive, 0, sequence, patch).unwrap());
+    };
+    write_all(1..3);
+    let ignored = ["newest", "log-mirror"].map(|name| (path.join(name), fs::read(path.join(name)).unwrap()));
+    // The previous release seals no batch with the secret that `newest` has.
+    fs::remove_dir_all(path).and_then(|()| fs::create_dir(path)).unwrap();
+    write_all(1..5 * LOG_PAGES);
+    ignored.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::write(path.join("index"), b"").unwrap();
+    assert_eq!(Drive::newest_versions(path), None);
+}
+
+#[test]
+fn a_mirror_that_the_previous_release_left_when_it_reformatted_the_drive_is_not_replayed() {
+    let (directory, patch) = (scratch(), Patch { offset: 0, length: 10, ..Patch::EMPTY });
+    let (path, open) = (directory.path(), || open_on(Arc::new(RealDisk), directory.path()).unwrap());
+    write(&open(), 0, 1, patch).unwrap();
+    let mirror = fs::read(path.join("log-mirror")).unwrap();
+    fs::remove_dir_all(path).and_then(|()| fs::create_dir(path)).unwrap();
+    drop(open());
+    fs::write(path.join("log-mirror"), mirror).unwrap();
+    assert_eq!(open().inventory(), []);
 }

@@ -11,11 +11,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use catena_types::heartbeat::{
-    BayInfo, ChainInventory, Counters, GrantId, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
-    low_space_bytes,
+    BayInfo, ChainInventory, Counters, GrantId, NewestVersions, Note, Probe, ProbeSubject, ReplicaNote,
+    TargetReport, low_space_bytes,
 };
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, JoinStage, Moment, Release, TargetId, Version};
+use catena_types::{ChainId, JoinStage, Moment, Release, StagedVersions, TargetId, Version};
 use tracing::{info, warn};
 
 use super::leases::{Withheld, with_drift};
@@ -131,6 +131,7 @@ pub(super) struct Report {
     pub warning: Option<String>,
     pub inventory: Option<BTreeMap<ChainId, ChainInventory>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
+    pub staged_versions: BTreeMap<ChainId, StagedVersions>,
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
@@ -160,6 +161,7 @@ impl Report {
                 inventory.iter().map(|chain_inventory| (chain_inventory.chain, *chain_inventory)).collect(),
             );
             self.newest_committed = report.newest_committed.iter().copied().collect();
+            self.staged_versions = report.staged_versions.iter().cloned().collect();
         }
     }
 
@@ -308,10 +310,10 @@ impl Fleet {
         bays.find(|bay| bay.damaged == Some(target.record.id)).filter(|_| !self.is_up(target))
     }
 
-    /// The chain's newest version on a target that is too damaged to open, if its server can still read that.
-    pub fn newest_on_damaged(&self, target: &Target, chain: ChainId) -> Option<Version> {
+    /// The chain's newest versions on a target that is too damaged to open, if its server can still read that.
+    pub fn newest_on_damaged(&self, target: &Target, chain: ChainId) -> Option<NewestVersions> {
         let newest = self.damaged_bay(target)?.newest.as_ref()?;
-        Some(newest.iter().find(|&&(id, _)| id == chain).map(|&(_, version)| version).unwrap_or_default())
+        Some(newest.iter().find(|it| it.chain == chain).cloned().unwrap_or_default())
     }
 
     pub fn membership(&self, target: TargetId) -> Membership {

@@ -14,7 +14,7 @@
 //! - Until then the chain is *unproven* (`is_suspect`), since any number of drives can lose the same writes. It serves
 //!   nothing and takes no spare until every holder and former holder has joined, or has been forgotten or replaced. If
 //!   that leaves one member, or if a holder does not return, it waits for `catena trust`. A drive that is too damaged
-//!   to open is waited for too, unless its log shows that it has no newer version than the members.
+//!   to open is waited for too, unless its log shows that it has no version that the members lack.
 //!
 //! A replica that has nothing newer counts as compared even if it has no room for what it lacks, so that a chain on full
 //! drives serves reads.
@@ -67,18 +67,23 @@ impl Planner {
         chain.unreconciled.iter().copied().filter(|it| self.is_expected(chain, it.target))
     }
 
-    /// An unproven chain waits even for a damaged drive, unless that drive shows that it has nothing newer than the
-    /// members. While a chain waits for it, the drive is not reformatted.
+    /// An unproven chain waits even for a damaged drive, unless that drive shows that it has nothing that the members
+    /// lack. While a chain waits for it, the drive is not reformatted.
     pub(super) fn is_expected(&self, chain: &ChainRecord, target: TargetId) -> bool {
         let is_unproven = chain.is_suspect && !self.fleet.is_given_up(&self.fleet.targets[&target]);
         !self.fleet.is_retired(&self.fleet.targets[&target])
             || is_unproven && self.is_damaged_drive_ahead(chain, target) != Some(false)
     }
 
-    /// Whether the target, which is too damaged to open, has a newer version than any member. `None` if that is unknown.
+    /// Whether the target, which is too damaged to open, has a version that no member has. `None` if that is unknown.
     pub(super) fn is_damaged_drive_ahead(&self, chain: &ChainRecord, target: TargetId) -> Option<bool> {
         let newest = self.fleet.newest_on_damaged(&self.fleet.targets[&target], chain.id)?;
-        Some(newest > self.newest_among_members(chain)?)
+        let staged_on =
+            |it: &Membership| self.fleet.targets[&it.target].report.staged_versions.get(&chain.id);
+        let members = Vec::from_iter(chain.members.iter().filter_map(staged_on));
+        // Members that have staged nothing got all that they have from resyncs, in which no write is overtaken.
+        let was_overtaken = !members.is_empty() && newest.staged.has_more_than(&members);
+        Some(newest.highest > self.newest_among_members(chain)? || was_overtaken)
     }
 
     /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.

@@ -220,6 +220,7 @@ impl Target {
             notes,
             lost_chains: self.lost_chunks.chains(),
             volume_bytes,
+            staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
         }
     }
 

@@ -106,6 +106,7 @@ impl Bay {
             refused_chains: Vec::new(),
             has_lost_blocks: drive.lost().next().is_some(),
             volume_bytes: None,
+            staged_versions: Vec::new(),
             lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             warning: None,
             inventory: with_inventory.then(|| drive.inventory()),

@@ -1,7 +1,7 @@
 //! Chains that lose all their members: what they wait for, and what the operator can bring them back from.
 
-use catena_types::heartbeat::{BayInfo, Note, TargetReport};
-use catena_types::{ChainId, ChainVersion, JoinStage, Version};
+use catena_types::heartbeat::{BayInfo, NewestVersions, Note, TargetReport};
+use catena_types::{ChainId, ChainVersion, JoinStage, StagedVersions, Version};
 use catena_wire::manager::{Admin, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
@@ -95,11 +95,15 @@ fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
     }
 }
 
+fn version(sequence: u64) -> Version {
+    Version { chain: ChainVersion(1), sequence }
+}
+
 /// Restarts a server with drives that do not open, and returns their last reports.
 fn restart_damaged(
     cluster: &mut Cluster,
     index: usize,
-    newest: Option<Vec<(ChainId, Version)>>,
+    newest: Option<Vec<NewestVersions>>,
 ) -> Vec<TargetReport> {
     let drives = std::mem::take(&mut cluster.nodes[index].heartbeat.targets);
     let bay = |(number, drive): (u16, &TargetReport)| BayInfo {
@@ -116,7 +120,7 @@ fn restart_damaged(
 
 #[test]
 fn a_damaged_drive_that_may_have_newer_writes_is_waited_for_until_the_operator_trusts_the_others() {
-    let ahead = vec![(CHAIN, Version { chain: ChainVersion(1), sequence: 9 })];
+    let ahead = vec![NewestVersions { chain: CHAIN, highest: version(9), staged: StagedVersions::default() }];
     for (newest, warned) in [(None, vec![]), (Some(ahead), vec![CHAIN])] {
         let (mut cluster, [.., tail]) = two_return(3);
         restart_damaged(&mut cluster, tail, newest);
@@ -129,16 +133,27 @@ fn a_damaged_drive_that_may_have_newer_writes_is_waited_for_until_the_operator_t
     }
 }
 
-// Known issue: damaged-drive-is-outvoted
 #[test]
-#[should_panic(expected = "it serves")]
 fn a_damaged_drive_with_a_write_that_was_overtaken_is_waited_for() {
-    let (mut cluster, [.., tail]) = two_return(3);
-    let last = Version { chain: ChainVersion(1), sequence: 9 };
-    cluster.nodes.iter_mut().for_each(|node| node.highest = last);
-    cluster.nodes[tail].is_ahead = true;
-    restart_damaged(&mut cluster, tail, Some(vec![(CHAIN, last)]));
-    assert_waits(&mut cluster);
+    let staged = |sequences: &[u64]| StagedVersions::from_iter(sequences.iter().copied().map(version));
+    for (on_middle, is_lost) in [([7, 9], true), ([7, 8], false)] {
+        let (mut cluster, [head, middle, tail]) = two_return(3);
+        cluster.nodes.iter_mut().for_each(|node| node.highest = version(9));
+        for (index, sequences) in [(head, [7, 9]), (middle, on_middle)] {
+            for drive in &mut cluster.nodes[index].heartbeat.targets {
+                drive.staged_versions = vec![(CHAIN, staged(&sequences))];
+            }
+        }
+        cluster.nodes[tail].is_ahead = is_lost;
+        let newest = NewestVersions { chain: CHAIN, highest: version(9), staged: staged(&[7, 8, 9]) };
+        restart_damaged(&mut cluster, tail, Some(vec![newest]));
+        if is_lost {
+            assert_waits(&mut cluster);
+            trust(&mut cluster);
+        }
+        cluster.until(seconds(8), |cluster| cluster.all_take_writes());
+        assert_eq!(cluster.status().possibly_rolled_back == [CHAIN], is_lost);
+    }
 }
 
 #[test]
