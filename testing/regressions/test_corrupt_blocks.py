@@ -9,9 +9,12 @@ from harness import (
     CHUNK,
     KIB,
     attempt,
+    checked,
     eventually,
     expect,
     in_thread,
+    known_issue,
+    libc,
     read_file,
     summary,
     wait_until,
@@ -246,6 +249,54 @@ def test_a_write_that_replaces_a_lost_block_of_a_frozen_chunk_repairs_the_file(l
     outcome = attempt(write_file, lab.path(0, "file"), block, 5 * BLOCK)
     expect(outcome is None, f"the write gives {outcome!r}")
     expect_contents(lab, data)
+
+
+def lose_a_frozen_block(lab):
+    """Returns the bytes of a file that a snapshot has frozen, and of which block 5 is lost."""
+    lab.up(cache_mib=0)
+    data = bytearray(os.urandom(10 * BLOCK + 5))
+    write_file(lab.path(0, "file"), data)
+    lab.catena("snapshot", "create", lab.path(0), "old")
+    for server in lab.servers():
+        corrupt(lab, server, data, 5)
+    return data
+
+
+def test_a_punch_of_a_lost_block_of_a_frozen_chunk_repairs_the_file(lab):
+    data, punch_hole = lose_a_frozen_block(lab), 3
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY)
+    outcome = attempt(lambda: checked(libc.fallocate(descriptor, punch_hole, 5 * BLOCK, BLOCK)))
+    expect(outcome == 0, f"the punch gives {outcome!r}")
+    data[5 * BLOCK : 6 * BLOCK] = bytes(BLOCK)
+    expect_contents(lab, data)
+
+
+def expect_repair_by_a_write(lab, data):
+    data[5 * BLOCK : 6 * BLOCK] = block = os.urandom(BLOCK)
+    outcome = attempt(write_file, lab.path(0, "file"), block, 5 * BLOCK)
+    expect(outcome is None, f"the write of the lost block gives {outcome!r}")
+    expect_contents(lab, data)
+
+
+@pytest.mark.parametrize("flag", [0, os.O_APPEND], ids=["write", "append"])
+def test_a_write_that_a_lost_frozen_block_has_failed_does_not_keep_the_file_from_repair(lab, flag):
+    data = lose_a_frozen_block(lab)
+
+    def write():
+        with open(os.open(lab.path(0, "file"), os.O_WRONLY | os.O_SYNC | flag), "wb", buffering=0) as file:
+            file.write(b"more")
+
+    assert isinstance(attempt(write), OSError)
+    snapshot = lab.catena("snapshot", "create", lab.path(0), "new", check=False)
+    expect(snapshot.status == 0, f"a snapshot gives {snapshot.stderr}")
+    expect_repair_by_a_write(lab, data)
+
+
+@known_issue("corrupt-frozen-chunk-blocks-writes")
+def test_a_truncate_that_keeps_a_lost_frozen_block_does_not_keep_the_file_from_repair(lab):
+    data = lose_a_frozen_block(lab)
+    os.truncate(lab.path(0, "file"), 8 * BLOCK)
+    expect_repair_by_a_write(lab, data[: 8 * BLOCK])
 
 
 def test_an_heir_that_cannot_read_the_rest_of_a_block_drops_the_write_and_not_the_block(lab):

@@ -182,6 +182,9 @@ impl Worker<'_> {
                     Place { generation: self.job.epoch.0, chain },
                 )]));
             }
+            Err(Error::Corrupt { .. }) if self.ends_within(chain, frozen, length)? => {
+                return Err(JobError::LostBlock);
+            }
             Err(error) => return Err(self.classify(error)),
         };
         let (copy, payload) =
@@ -189,6 +192,13 @@ impl Worker<'_> {
         let operation = Operation::Patch { patch: Patch::replace(stored_bytes as u32), create: true };
         self.patch(index, copy.place(index), operation, &payload).map_err(|error| self.classify(&error))?;
         Ok(Layout::from_iter([copy]))
+    }
+
+    fn ends_within(&self, chain: ChainId, chunk: ChunkId, length: u32) -> Result<bool, JobError> {
+        let outcome = self.on_chain(chain, false, |deadline| {
+            self.chunks.read(&mut [Piece::new(chain, chunk, length, &mut [0])], deadline)
+        });
+        Ok(matches!(outcome.map_err(|error| self.classify(&error))?[..], [Outcome::Filled { bytes: 0, .. }]))
     }
 
     /// Every patch that meta makes passes here, and one to a frozen chunk is refused.

@@ -23,10 +23,7 @@ impl Core {
     /// The frozen chunk's bytes, with the send's on top. Fails if any of its other bytes are lost, so that they never
     /// turn into zeros.
     pub(super) fn merge_with_frozen(&self, send: &Send, frozen: StoredChunk) -> Result<Payload> {
-        let (mut copy, stored_bytes) = match self.read_frozen(frozen, CHUNK_BYTES) {
-            Err(error) if error.is_corrupt() => self.read_frozen_around(frozen, send.bytes.runs())?,
-            outcome => outcome?,
-        };
+        let (mut copy, stored_bytes) = self.read_frozen(frozen, CHUNK_BYTES, send.bytes.runs())?;
         send.bytes.view().overlay(0, &mut copy);
         let written_end = send.bytes.runs().last().map_or(0, |run| run.end as usize);
         Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end))))
@@ -44,7 +41,8 @@ impl Core {
         let Some(sends) = state.owner_at(epoch).map(|owner| owner.sends.clone()) else { return Ok(()) };
         let index = frozen.id.index;
         let placed = Guard::unlocked(state, || {
-            let (mut copy, stored_bytes) = self.read_frozen(frozen, patch.keep)?;
+            let hole = patch.offset..patch.offset + patch.length;
+            let (mut copy, stored_bytes) = self.read_frozen(frozen, patch.keep, &[hole])?;
             copy[patch.offset as usize..][..patch.length as usize].fill(0);
             let payload = Payload::checksummed(0, copy.freeze().slice(..stored_bytes));
             self.place_new_chunk(inode, epoch, index, payload, &sends)
@@ -69,11 +67,29 @@ impl Core {
         NewChunk { chunk, epoch, payload, sends }.place(&self.io, &self.writes.hedging)
     }
 
-    /// Like [`Self::read_frozen`] for the whole chunk, but leaves out the `runs`, which are in order.
-    fn read_frozen_around(&self, frozen: StoredChunk, runs: &[Range<u32>]) -> Result<(Buffer, usize)> {
-        let (mut bytes, mut stored_bytes) = (Buffer::new(CHUNK_BYTES as usize), 0);
+    /// The chunk's first `length` bytes, and how many of them it stores. The rest are zeros. If a block is lost, it leaves
+    /// out the `replaced` ranges, which are in order.
+    fn read_frozen(
+        &self,
+        frozen: StoredChunk,
+        length: u32,
+        replaced: &[Range<u32>],
+    ) -> Result<(Buffer, usize)> {
+        match self.read_frozen_around(frozen, length, &[]) {
+            Err(error) if error.is_corrupt() => self.read_frozen_around(frozen, length, replaced),
+            outcome => outcome,
+        }
+    }
+
+    fn read_frozen_around(
+        &self,
+        frozen: StoredChunk,
+        length: u32,
+        runs: &[Range<u32>],
+    ) -> Result<(Buffer, usize)> {
+        let (mut bytes, mut stored_bytes) = (Buffer::new(length as usize), 0);
         let starts = [0].into_iter().chain(runs.iter().map(|run| run.end));
-        let ends = runs.iter().map(|run| run.start).chain([CHUNK_BYTES]);
+        let ends = runs.iter().map(|run| run.start).chain([length]);
         for (offset, end) in starts.zip(ends).filter(|(start, end)| start < end) {
             let piece = Piece { index: frozen.id.index, offset, length: end - offset };
             let found =
@@ -82,14 +98,6 @@ impl Core {
                 stored_bytes = offset as usize + found;
             }
         }
-        Ok((bytes, stored_bytes))
-    }
-
-    /// The chunk's first `length` bytes, and how many of them it stores. The rest are zeros.
-    fn read_frozen(&self, frozen: StoredChunk, length: u32) -> Result<(Buffer, usize)> {
-        let mut bytes = Buffer::new(length as usize);
-        let piece = Piece { index: frozen.id.index, offset: 0, length };
-        let stored_bytes = self.io.fetch_as_writer(piece, (length > 0).then_some(frozen), &mut bytes)?;
         Ok((bytes, stored_bytes))
     }
 }

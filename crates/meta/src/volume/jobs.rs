@@ -52,6 +52,9 @@ pub enum JobError {
     /// A repair that blocks readers has fenced all its chains, but some perhaps on one copy. That is enough for readers.
     /// Such a fence can be lost with its drive, so the next writer waits for another.
     FencedOneCopy,
+    /// A frozen chunk cannot be copied because a block is lost, but it has no bytes to trim. So the file can have an
+    /// owner, who may replace that block.
+    LostBlock,
     /// A drive of one of the chains is full.
     NoSpace,
     /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
@@ -102,7 +105,7 @@ impl Jobs {
         }
     }
 
-    fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
+    pub fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
         self.failure.filter(|(failed, _)| *failed == inode).map_or(Ok(()), |(_, error)| Err(error))
     }
 
@@ -141,6 +144,9 @@ impl Volume {
             (Running::Repair, Err(_)) => {}
             (Running::Copy { .. }, Ok(copy)) => {
                 self.bind(inode, copy.clone());
+                self.change(Change::WriteEpoch { inode, write_epoch: None });
+            }
+            (Running::Copy { .. }, Err(JobError::LostBlock)) => {
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
             }
             (Running::Copy { .. }, Err(_)) => self.cleanup.request_sweep(inode),
@@ -287,6 +293,6 @@ fn reported(error: JobError) -> Option<Error> {
     match error {
         JobError::Stalled | JobError::Untrimmed | JobError::FencedOneCopy => None,
         JobError::NoSpace => Some(Error::NoSpace),
-        JobError::Damaged => Some(Error::Damaged),
+        JobError::Damaged | JobError::LostBlock => Some(Error::Damaged),
     }
 }

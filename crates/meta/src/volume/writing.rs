@@ -96,6 +96,7 @@ impl Volume {
         self.recall(inode, &[Right::Cached, Right::Owned], None)?;
         // Appends patch the chunks from the end of the file on. The repair leaves no frozen chunk there.
         if self.tree.has_frozen_chunk(inode, self.tree.end_index(inode)..u64::MAX) {
+            self.jobs.last_failure(inode)?;
             if self.tree.taint(inode) == Taint::Clean {
                 self.check_quota_to_copy(inode, self.tree.inodes[&inode].record.size)?;
             }
