@@ -8,7 +8,7 @@
 |---|---|---|
 | In two chaos tests, an append gave `EINTR`. | The product: a deadline counted the time for which the caller had no core. | [Only time asleep counts.](busy-host-refused-valid-writes.md) |
 | In chaos, a rename gave `EIO` after its mount had aborted. | The product: the abort came between a file's creation and its `close`, and meta assumed that writes were lost. | [An owner has lost nothing until it has asked to write.](unused-grant-counted-as-lost-writes.md) |
-| In `history_is_linearizable_through_kills`, a read of the final audit timed out. | Probably the test: the audit's 4,500 reads shared one limit of 90 s, and each goes to a drive. | Each read has that limit, which is there only to end a hang. |
+| In `history_is_linearizable_through_kills`, a read of the final audit timed out. | Probably the test: the audit's 4,500 reads shared one limit of 90 s, and each goes to a drive. | The audit keeps that one limit, and makes twelve reads at a time. |
 | In two chaos tests, "a read was stale". | The checker: a host read its own store to a mapping, and was killed before the store's `msync` had ended. | Such a store may be lost, like any unsynced write, unless another host has seen it. |
 | In chaos, a wait for a lock gave `EDEADLK`. | The product: threads of one process that locked different files counted as one waiter. | [Only a process with one thread counts.](lock-deadlocks-go-undetected.md) |
 

@@ -15,6 +15,7 @@ use catena_wire::{Lane, LanePool, LeaderClient, Role};
 
 /// For anything that should take seconds. It only keeps a broken test from hanging.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+const AUDIT_LANES_PER_MEMBER: usize = 4;
 
 /// The chain that the tests aim at.
 pub const CHAIN: ChainId = ChainId(0);
@@ -109,19 +110,26 @@ impl Cluster {
         copies.unwrap()
     }
 
-    /// For a cluster that has settled.
+    /// For a cluster that has settled. There are thousands of reads, each from a drive that other tests may be keeping
+    /// busy, so several are made at once. All must end within one [`TIMEOUT`].
     pub fn assert_every_copy_holds(&self, chunks: impl Iterator<Item = (ChunkId, Vec<u8>)>) {
-        let chain = self.chain();
-        let mut lanes: Vec<_> = chain.members.iter().map(|member| self.lane(Role::Client, *member)).collect();
-        assert_eq!(lanes.len(), 3);
-        for (chunk, bytes) in chunks {
-            for (lane, member) in lanes.iter_mut().zip(&chain.members) {
-                // Each of these thousands of reads goes to a drive, which other tests may be keeping busy.
-                lane.set_deadline(Instant::now() + TIMEOUT);
-                match read_replica(lane, route(&chain, *member), chunk) {
-                    Ok(copy) => assert_eq!(copy, bytes, "chunk {chunk} on {member:?}"),
-                    Err(_) => assert_eq!(self.copies(chunk), vec![Some(bytes.clone()); 3], "chunk {chunk}"),
+        let (chain, chunks) = (self.chain(), Vec::from_iter(chunks));
+        assert_eq!(chain.members.len(), 3);
+        std::thread::scope(|scope| {
+            for &member in &chain.members {
+                for share in chunks.chunks(chunks.len().div_ceil(AUDIT_LANES_PER_MEMBER).max(1)) {
+                    let (lane, route) = (self.lane(Role::Client, member), route(&chain, member));
+                    scope.spawn(move || self.assert_copies_hold(lane, route, share));
                 }
+            }
+        });
+    }
+
+    fn assert_copies_hold(&self, mut lane: Lane, route: Route, chunks: &[(ChunkId, Vec<u8>)]) {
+        for (chunk, bytes) in chunks {
+            match read_replica(&mut lane, route, *chunk) {
+                Ok(copy) => assert_eq!(&copy, bytes, "chunk {chunk} on {}", route.target),
+                Err(_) => assert_eq!(self.copies(*chunk), vec![Some(bytes.clone()); 3], "chunk {chunk}"),
             }
         }
     }
