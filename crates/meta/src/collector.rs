@@ -20,7 +20,7 @@ use catena_wire::meta::VolumeId;
 
 use crate::term::Term;
 use crate::tree::Garbage;
-use crate::volume::GarbageCursor;
+use crate::volume::{GarbageCursor, Volume};
 use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
@@ -112,6 +112,9 @@ impl Collector {
 
     fn sweep_files(&self) {
         while self.pause(5 * IDLE_PAUSE) {
+            if self.term.is_overfull.load(Ordering::Relaxed) {
+                self.term.with_volume(Volume::trim_dirty_tails);
+            }
             for inode in self.term.with_volume(|volume| volume.take_files_to_sweep()) {
                 in_parallel(&self.chains(), THREADS, |&chain| self.sweep(chain, inode..=inode));
             }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Config, OpenOptions, ROOT};
+use catena_client::{AttributeChanges, Client, Config, OpenOptions, ROOT};
 use catena_lab::Options;
 use catena_types::{
     Chain, ChunkId, ClientId, Epoch, InodeId, Patch, Payload, Refusal, RequestId, Version, Write,
@@ -536,5 +536,35 @@ fn a_limited_writer_waits_out_the_garbage_that_takes_its_volume_far_beyond_the_q
         let (_, handle) = client.create(VolumeId(2).root(), b"checkpoint", CREATOR, WRITE).unwrap();
         client.write(handle, 0, &data).and_then(|_| client.release(handle)).unwrap();
         client.unlink(VolumeId(2).root(), b"checkpoint").unwrap();
+    }
+}
+
+#[test]
+fn bytes_that_were_truncated_away_do_not_keep_a_limited_writer_waiting() {
+    let site = Site::up();
+    site.cluster.printed("quota", &["--volume=2", &format!("--bytes={}", 8 * MIB)]);
+    let (data, mut files) = (pattern(1, CHUNK), Vec::new());
+    let is_overfull = || {
+        String::from_utf8_lossy(&site.cluster.run("status", &[]).stdout).contains("far more than its quota")
+    };
+    eventually("the chunks take far more than the quota", || {
+        let name = format!("short-{}", files.len());
+        let (file, handle) = site.owner.create(VolumeId(2).root(), name.as_bytes(), CREATOR, WRITE).unwrap();
+        site.owner.write(handle, 0, &data).and_then(|_| site.owner.release(handle)).unwrap();
+        site.owner
+            .setattr(file.inode, None, AttributeChanges { size: Some(3), ..Default::default() })
+            .unwrap();
+        files.push(file.inode);
+        std::thread::sleep(Duration::from_millis(50));
+        is_overfull()
+    });
+    eventually("the truncated bytes have gone", || !is_overfull());
+    let client = site.limited_client(&["--write=2"]);
+    for file in files {
+        let (handle, mut found) = (client.open(file, WRITE).unwrap(), [9; 8]);
+        client.write(handle, 5, b"end").unwrap();
+        assert_eq!(client.read(handle, 0, &mut found).unwrap(), found.len());
+        assert_eq!(found[..], [&data[..3], b"\0\0end"].concat());
+        client.release(handle).unwrap();
     }
 }

@@ -11,12 +11,14 @@ use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
 
 use super::Volume;
-use crate::tree::{Backups, Change, Garbage, Tree};
+use crate::tree::{Backups, Change, Garbage, Taint, Tree};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REMOVED_PER_TICK: usize = 4096;
+/// Trims that no call has asked for start only while fewer repairs than this are running.
+const MAX_UNASKED_TRIMS: usize = 32;
 /// A garbage record is large if it has more chunks than this for each chain of the cluster.
 const MAX_LISTED_PER_CHAIN: u64 = 4;
 
@@ -52,6 +54,8 @@ pub struct Cleanup {
     needs_sweep: BTreeSet<InodeId>,
     /// The most chunks in a garbage record that is not large.
     max_listed: u64,
+    /// Where [`Volume::trim_dirty_tails`] goes on.
+    next_to_trim: InodeId,
 }
 
 impl Cleanup {
@@ -64,6 +68,7 @@ impl Cleanup {
             reminded: now,
             needs_sweep: BTreeSet::new(),
             max_listed: u64::MAX,
+            next_to_trim: InodeId(0),
         }
     }
 
@@ -147,6 +152,25 @@ impl Volume {
         let quiet;
         (self.cleanup.needs_sweep, quiet) = needs_sweep.partition(|&inode| self.tree.is_being_written(inode));
         quiet
+    }
+
+    /// Starts to free the bytes that truncations have left in the last chunks of a few files. They count against no quota,
+    /// and otherwise stay until the file's next write. Call it repeatedly: a file may first need a recall.
+    pub fn trim_dirty_tails(&mut self) {
+        let room = MAX_UNASKED_TRIMS.saturating_sub(self.jobs.repair_count());
+        let first = self.cleanup.next_to_trim;
+        let in_turn = self.tree.write_epochs.range(first..).chain(self.tree.write_epochs.range(..first));
+        let dirty = in_turn.filter(|(_, it)| it.taint == Taint::DirtyTail).map(|(&inode, _)| inode);
+        let is_idle = |&inode: &InodeId| {
+            !self.tree.is_being_written(inode)
+                && !self.jobs.is_busy(inode)
+                && !self.tree.appending.contains_key(&inode)
+        };
+        for inode in Vec::from_iter(dirty.filter(is_idle).take(room)) {
+            self.cleanup.next_to_trim = InodeId(inode.0.wrapping_add(1));
+            let _ = self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail));
+        }
+        self.run();
     }
 
     /// For chunks that the live file never named, or is about to let go of in the same attempt.

@@ -91,6 +91,11 @@ impl Jobs {
         self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
     }
 
+    /// The running repairs, including those that copy a frozen chunk.
+    pub fn repair_count(&self) -> usize {
+        self.running.values().filter(|running| !matches!(running, Running::Write { .. })).count()
+    }
+
     pub fn is_being_created(&self, inode: InodeId, index: u64) -> bool {
         matches!(self.running.get(&inode), Some(Running::Write { holes, .. }) if holes.contains(&index))
             && !Bug::LeasedWhileCreated.is_on()

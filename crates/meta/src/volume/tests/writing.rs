@@ -118,6 +118,24 @@ fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
 }
 
 #[test]
+fn a_dirty_tail_can_be_trimmed_without_a_writer_once_its_readers_have_let_go() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 2 * CHUNK);
+    rig.call(A, truncate(inode, CHUNK + 7)).unwrap();
+    assert_eq!(mode(&rig.info(B, acquire(inode, Want::Read))), LeaseMode::Cached);
+    rig.make_owned(C, "other");
+    for _ in 0..3 {
+        rig.volume.trim_dirty_tails();
+        rig.pass(TICK);
+    }
+    assert_eq!(repair(&mut rig), (vec![ChainId(1)], Some((1, 7))));
+    rig.finish(Ok(Layout::default()));
+    rig.volume.trim_dirty_tails();
+    rig.call(A, truncate(inode, 2 * CHUNK)).unwrap();
+    assert!(rig.jobs.is_empty());
+}
+
+#[test]
 fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 3 * CHUNK);
