@@ -174,6 +174,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |
 | [After its member restarted, writes to a chain on full drives waited instead of failing](restart-made-writes-to-a-full-chain-wait.md) | hang or crash |
 | [`restore table` never hears a server that has a failed drive](restore-table-ignores-a-server-with-a-failed-drive.md) | hang or crash |
+| [Rolling a mount back hung its host, and the writers of the files that it was reading](rolled-back-mount-hung-on-a-size-notice.md) | hang |
 | [The scrubber took a zeroed index sector for unwritten](scrubber-takes-a-zeroed-index-sector-for-unwritten.md) | hang or crash |
 | [A search for the files on lost chains stalled meta](search-for-lost-files-stalled-meta.md) | hang or crash |
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |

@@ -149,7 +149,7 @@ impl Volume {
         }
     }
 
-    fn remove_follower(&mut self, inode: InodeId, client: ClientId) {
+    pub(super) fn remove_follower(&mut self, inode: InodeId, client: ClientId) {
         self.stop_awaiting_size(inode, client);
         let Some(followers) = self.followers.get_mut(&inode) else { return };
         followers.clients.remove(&client);
@@ -172,7 +172,7 @@ impl Volume {
         self.remove_follower(inode, client);
     }
 
-    /// The successor has the same kernel.
+    /// The successor has the same kernel, so it counts as a follower unless its claims say otherwise.
     pub(super) fn move_following(&mut self, inode: InodeId, predecessor: ClientId, successor: ClientId) {
         let Some(followers) = self.followers.get(&inode).filter(|it| it.clients.contains_key(&predecessor))
         else {

@@ -96,6 +96,15 @@ impl Session {
         if current { Ok(()) } else { Err(Error::Rejoin { floor: self.floor }) }
     }
 
+    /// A successor has been told of sizes before its claims showed what it follows. If it is of an earlier release, it
+    /// follows nothing, and could read no answer to a poll that had such a notice.
+    fn withdraw_needless_size_notices(&mut self) {
+        self.notices.retain(|(_, notice)| match notice {
+            Notice::SizeChanged { inode, .. } => self.size_notices.contains_key(inode),
+            _ => true,
+        });
+    }
+
     pub fn forget_calls_below(&mut self, oldest_in_flight: u64) {
         self.oldest_in_flight = self.oldest_in_flight.max(oldest_in_flight);
         self.failed.extract_if(..self.oldest_in_flight, |_, _| true).for_each(drop);
@@ -271,6 +280,7 @@ impl Volume {
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
             self.drop_unclaimed(client, &claimed);
+            self.session(client).withdraw_needless_size_notices();
             self.forget_unknown_holds(client);
             // A returning session may rely on leases from the last leader until it has read this answer.
             if !expired {
@@ -469,6 +479,8 @@ impl Volume {
         }
         if claim.follows {
             self.add_follower(claim.inode, client);
+        } else {
+            self.remove_follower(claim.inode, client);
         }
         if self.tree.orphans.contains(&claim.inode) {
             self.tell_unlinked(claim.inode, client);

@@ -231,3 +231,24 @@ fn the_successor_of_an_ended_session_has_no_locks_but_holds_its_open_files() {
     rig.pass(A_WHILE);
     assert!(rig.volume.tree.inode(file).is_ok());
 }
+
+/// After a rollback the successor is of a release that cannot read a `SizeChanged`.
+#[test]
+fn a_successor_is_told_only_of_the_sizes_that_it_claims_to_follow() {
+    let mut rig = Rig::new();
+    let files = ["followed", "open", "closed"].map(|name| rig.make_written(name, 1));
+    for inode in files {
+        rig.info(A, Operation::FollowSize { inode });
+    }
+    let floor = rig.begin_takeover(SUCCESSOR, &[A]);
+    let announcements = files.map(|inode| rig.send(B, Operation::AnnounceSize { inode }));
+    let claims = vec![Claim { follows: true, ..open(files[0], false) }, open(files[1], false)];
+    rig.join(SUCCESSOR, Some(floor), claims);
+    rig.peer(SUCCESSOR).behaviour = Behaviour::Manual;
+    rig.poll(SUCCESSOR);
+    rig.pass(2 * TICK);
+    rig.poll(SUCCESSOR);
+    let notices = rig.notices(SUCCESSOR);
+    assert!(matches!(notices[..], [Notice::SizeChanged { inode, .. }] if inode == files[0]), "{notices:?}");
+    assert_eq!(announcements.map(|ticket| rig.answer(ticket).is_some()), [false, true, true]);
+}
