@@ -18,6 +18,7 @@ Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a p
 | `umount`, while a restarted serving process waited for the cluster | The supervisor keeps a detached copy of the mount until that process serves |
 
 **Still open** before Linux 6.18, without root, and without a loop device, as in most containers. The mount then logs a warning. Only giving up write-behind would help there.
+It also stays open on a mount that has been rolled back to the previous release, until it is unmounted: that release answers `ENOSYS`, and the kernel then never sends the request again, not even after the next upgrade. Nothing warns of that.
 A page that the mount kept dirty would tell it of a `syncfs`, but the call does not wait for that page: `sync_inodes_sb` returns at once for a file system with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets.
 `FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 

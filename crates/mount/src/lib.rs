@@ -49,10 +49,10 @@ pub struct Config {
     #[arg(long)]
     pub read_only: bool,
     /// Mount with the type fuseblk.catena where that is possible, which takes root, a loop device and Linux 6.18. Otherwise
-    /// `syncfs` and `sync` save nothing
-    #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
+    /// `syncfs` and `sync` save nothing [default: true]
+    #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    pub syncfs: bool,
+    pub syncfs: Option<bool>,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,
@@ -92,7 +92,8 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
             if !config.allow_split_calls {
                 fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
             }
-            supervisor::run(&config.mount_point, config.pid_file, config.syncfs, || on_ready(false))
+            let syncfs = config.syncfs.unwrap_or(true);
+            supervisor::run(&config.mount_point, config.pid_file, syncfs, || on_ready(false))
         }
     }
 }

@@ -110,6 +110,7 @@ impl Server {
             subdir: config.subdir.clone(),
             read_only: config.read_only || credentials.claims().scope.is_read_only(),
             max_request_kib: config.max_request_kib,
+            syncfs: config.syncfs == Some(true),
         };
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());

@@ -99,6 +99,9 @@ pub struct MountOptions {
     pub subdir: PathBuf,
     pub read_only: bool,
     pub max_request_kib: Option<u32>,
+    /// Whether `--syncfs` was asked for. Only a supervisor from before that was the default compares it.
+    #[serde(default)]
+    pub syncfs: bool,
 }
 
 /// What a supervisor knows about its mount, and the one that replaces it needs.
@@ -228,6 +231,8 @@ mod tests {
         [
             r#"{"Prepared":{"settings":"","proc_id":7,
                 "options":{"cluster":"c","subdir":"/","read_only":true,"max_request_kib":128}}}"#,
+            r#"{"Prepared":{"settings":"","proc_id":7,
+                "options":{"cluster":"c","subdir":"/","read_only":false,"max_request_kib":null,"syncfs":true}}}"#,
             r#"{"Resumed":{}}"#,
             r#"{"Serving":{}}"#,
             r#"{"HandedOver":{}}"#,
