@@ -24,6 +24,7 @@ The first two were ruled out by that argument, not built. A read is hedged:
 - freely, at four times that delay and half a second at least: a stalled drive in a server that is well.
 
 Pings and TLS handshakes run in the background, because a frozen server's kernel accepts connections and then says nothing.
+A ping may need a handshake too, so [the limits grow](bugs/make-test-fails-on-two-busy-cores.md) while a busy host's handshakes are slow.
 Rival attempts race to the end, the second into scratch memory. Dropping the first when the second is sent would save that
 copy, but throws away progress just when the cluster is short of it.
 

@@ -11,13 +11,16 @@
 | In `history_is_linearizable_through_kills`, a read of the final audit timed out. | Probably the test: the audit's 4,500 reads shared one limit of 90 s, and each goes to a drive. | The audit keeps that one limit, and makes twelve reads at a time. |
 | In two chaos tests, "a read was stale". | The checker: a host read its own store to a mapping, and was killed before the store's `msync` had ended. | Such a store may be lost, like any unsynced write, unless another host has seen it. |
 | In chaos, a wait for a lock gave `EDEADLK`. | The product: threads of one process that locked different files counted as one waiter. | [Only a process with one thread counts.](lock-deadlocks-go-undetected.md) |
+| `hedges_stay_rare_when_every_drive_is_slow` counted 134 hedges, and allows 60. | The product: handshakes that waited for a core were taken for silent servers and stalled drives. Those are hedged outside the budget, and each hedge began another handshake. | Both limits grow while other handshakes are slow, and a handshake counts as stalled after 1 s, not 0.5 s. |
 
 The cause of the timeout is inferred. It came once more, while another test was writing gigabytes to the same disk, and not in the next 30 runs, in which the audit took 1 to 4 s and no read took over 50 ms.
 Beside twelve sequential writers, a direct read of that disk took 13 ms and not 0.3 ms. If the timeout returns, one read has really hung.
 
-**What remains.** In one of those two runs, `hedges_stay_rare_when_every_drive_is_slow` counted 134 hedges, and allows 60. Probably its answers, which should take 200 ms, took over 500 ms,
-after which a read is hedged whatever the budget says. That has not been confirmed, and no run on two busy cores has yet passed as a whole.
+The hedges were reproduced with four copies of that test at a nice value of 12, beside twelve busy loops on two cores. In 20 runs it counted up to 61, with a median of about 12.
+With the fix it counted at most 10. The cost: for up to 2 s after a slow handshake, a read that the budget cannot hedge may wait 0.5 s for a frozen server, and not 0.15 s.
+
+**What remains.** No run on two busy cores has yet passed as a whole.
 
 The mount also still assumes that a caller acts on an answer within a second (`await_progress`, `MAX_WAKE_UP_DELAY`), and that the kernel reports a last `close` within one (`MAX_RELEASE_DELAY`). No failure has been traced to these.
 
-**Test.** None for what remains, which showed once. The product's three have tests, named in their files. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
+**Test.** None for what remains, which has not shown. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.

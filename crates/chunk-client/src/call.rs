@@ -91,6 +91,7 @@ impl<'a> Call<'a> {
         {
             self.link = Link::Open(lane?);
             self.last_progress = Instant::now();
+            self.shared.liveness.record_handshake(self.began, self.last_progress);
         }
         let Link::Open(lane) = &mut self.link else { return Ok(None) };
         if let Some(request) = self.request.take() {

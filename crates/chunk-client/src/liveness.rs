@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 /// A server with a request outstanding is probed once no thread has received anything from it for this long.
 pub const QUIET: Duration = Duration::from_millis(50);
-const SILENT_AFTER: Duration = Duration::from_millis(100);
+pub const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
 const STOPPED_AFTER: Duration = Duration::from_millis(400);
 /// Probes that take longer than this are queueing on full links. Such links also drop packets, which TCP takes many
@@ -28,6 +28,8 @@ const QUICK_PROBE: Duration = Duration::from_millis(10);
 const TOLERANCE_FACTOR: u32 = 16;
 /// By then the manager has evicted a server that really stopped.
 const MAX_TOLERANCE: Duration = Duration::from_secs(2);
+/// Handshakes that share a busy host's cores end up to this many times later than the first of them.
+const HANDSHAKE_SPREAD: u32 = 4;
 const PROBES_REMEMBERED: usize = 8;
 const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -87,12 +89,30 @@ impl Answers {
     }
 }
 
+/// When the slowest of the latest handshakes ended, and how long others may therefore take.
+#[derive(Default)]
+struct Handshakes(Option<(Instant, Duration)>);
+
+impl Handshakes {
+    fn record(&mut self, took: Duration, now: Instant) {
+        let allowance = (took.saturating_sub(QUICK_PROBE) * HANDSHAKE_SPREAD).min(MAX_TOLERANCE);
+        if allowance > self.allowance(now) {
+            self.0 = Some((now, allowance));
+        }
+    }
+
+    fn allowance(&self, now: Instant) -> Duration {
+        self.0.filter(|&(at, allowance)| now < at + allowance).map_or(Duration::ZERO, |it| it.1)
+    }
+}
+
 /// The state of every server that this client has used, and the probes that keep it current.
 #[derive(Clone)]
 pub struct Liveness {
     lanes: LanePool,
     servers: Arc<Mutex<HashMap<SocketAddr, Server>>>,
     answers: Arc<Mutex<Answers>>,
+    handshakes: Arc<Mutex<Handshakes>>,
     manager: LeaderClient<Manager>,
     next_report: Arc<Mutex<Instant>>,
 }
@@ -100,7 +120,18 @@ pub struct Liveness {
 impl Liveness {
     pub fn new(lanes: LanePool, manager: LeaderClient<Manager>) -> Self {
         let next_report = Arc::new(Mutex::new(Instant::now()));
-        Self { lanes, servers: Arc::default(), answers: Arc::default(), manager, next_report }
+        let (servers, answers, handshakes) = Default::default();
+        Self { lanes, servers, answers, handshakes, manager, next_report }
+    }
+
+    pub fn record_handshake(&self, began: Instant, now: Instant) {
+        self.handshakes.lock().record(now - began, now);
+    }
+
+    /// The time to add to a limit on a handshake, or on a probe, which may need one. It is zero unless another handshake
+    /// has just been slow, as they all are on a host that is short of processor time.
+    pub fn handshake_allowance(&self, now: Instant) -> Duration {
+        self.handshakes.lock().allowance(now)
     }
 
     pub fn record_answer(&self, address: SocketAddr, now: Instant) {
@@ -196,6 +227,7 @@ impl Liveness {
             Err(_) if began.elapsed() >= STOPPED_AFTER => self.lanes.get(address, deadline),
             outcome => outcome,
         }?;
+        self.record_handshake(began, Instant::now());
         lane.send(&Request::Ping)?;
         if lane.receive::<Response>()? == Response::Pong {
             self.lanes.put(lane);
@@ -207,6 +239,16 @@ impl Liveness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_handshake_gives_the_others_more_time_but_only_briefly() {
+        let (mut handshakes, now, millis) = (Handshakes::default(), Instant::now(), Duration::from_millis);
+        handshakes.record(millis(5), now);
+        assert_eq!(handshakes.allowance(now), Duration::ZERO);
+        [110, 20].into_iter().for_each(|took| handshakes.record(millis(took), now));
+        assert_eq!(handshakes.allowance(now + millis(399)), millis(400));
+        assert_eq!(handshakes.allowance(now + millis(400)), Duration::ZERO);
+    }
 
     #[test]
     fn slow_probes_earn_a_longer_timeout_only_if_several_are_and_not_for_ever() {

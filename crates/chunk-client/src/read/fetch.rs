@@ -15,7 +15,7 @@ use super::attempt::{Attempt, AttemptOutcome, LoadGuard};
 use super::{Outcome, Piece};
 use crate::call::route;
 use crate::deadline::{Backoff, TICK};
-use crate::liveness::{LivenessState, QUIET};
+use crate::liveness::{LivenessState, QUIET, SILENT_AFTER};
 use crate::slow_links::HEDGE_AFTER;
 use crate::{Error, Shared};
 
@@ -24,6 +24,8 @@ use crate::{Error, Shared};
 /// slowly may only be sharing a full link, and is left to [`slow_links`](crate::slow_links).
 const STALLED_DELAYS: u32 = 4;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// Longer, since a handshake may only be waiting for a core, and its hedge would begin another.
+const HANDSHAKE_STALLED_AFTER: Duration = Duration::from_secs(1);
 /// After this many checksum mismatches, a replica that reports its copy intact but sends bad bytes counts as corrupt.
 const MISMATCHES_TO_GIVE_UP: usize = 12;
 
@@ -220,13 +222,16 @@ impl<'a, 'p> Fetch<'a, 'p> {
     /// The shortest wait among the attempts whose servers are not silent. It also drops attempts that have timed out.
     fn min_wait_of_live_attempts(&mut self, now: Instant) -> Option<Duration> {
         let mut least = None;
+        let allowance = self.shared.liveness.handshake_allowance(now);
+        let may_be_handshaking = |attempt: &Attempt| {
+            !allowance.is_zero() && attempt.call.quiet_for(now) < QUIET + SILENT_AFTER + allowance
+        };
         self.attempts.retain(|attempt| {
             let state = attempt.call.check_server(now);
             match state {
-                Ok(LivenessState::Answering | LivenessState::Probing) => {
-                    least = Some(attempt.waited.min(least.unwrap_or(Duration::MAX)))
-                }
-                Ok(_) => {}
+                Ok(LivenessState::Down) => {}
+                Ok(LivenessState::Silent) if !may_be_handshaking(attempt) => {}
+                Ok(_) => least = Some(attempt.waited.min(least.unwrap_or(Duration::MAX))),
                 Err(_) => self.failed.push(attempt.member()),
             }
             state.is_ok()
@@ -242,7 +247,10 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
         let is_avoided =
             |attempt: &Attempt| self.shared.table.view().avoid.contains(&attempt.member().target);
-        let is_stalled = |attempt: &Attempt| attempt.call.quiet_for(now) >= STALLED_AFTER;
+        let is_stalled = |Attempt { call, .. }: &Attempt| {
+            let handshake_limit = || HANDSHAKE_STALLED_AFTER + self.shared.liveness.handshake_allowance(now);
+            call.quiet_for(now) >= if call.has_begun() { STALLED_AFTER } else { handshake_limit() }
+        };
         waited >= delay * STALLED_DELAYS && self.attempts.iter().all(is_stalled)
             || waited >= delay
                 && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
