@@ -14,6 +14,7 @@ import os
 import stat
 import sys
 import tempfile
+import time
 from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -37,6 +38,8 @@ os.chdir("/")
 settings = json.loads(sys.argv[2])
 _native.serve_proxy(types.SimpleNamespace(**settings), settings["wait_seconds"] or 30)
 """
+
+_RETRY_PAUSE_SECONDS = 0.05
 
 # Closing any descriptor of a file would drop this process's lock on it, so they stay open.
 _lock_files: dict[Path, int] = {}
@@ -67,6 +70,7 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         except TimeoutError:
             if not waits_for_ever:
                 raise
+            time.sleep(_RETRY_PAUSE_SECONDS)
 
 
 def _socket_path(settings: Settings) -> Path:

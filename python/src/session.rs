@@ -26,6 +26,8 @@ use crate::status::Status;
 const STAT_THREADS: usize = 16;
 /// Long enough for the next epoch's loaders to start.
 const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// A proxy that has not reached the cluster stays this long, to tell the processes that wait for it.
+const FAILED_PROXY_LIMIT: Duration = Duration::from_millis(250);
 /// A host may run 64 processes that each have a client, but it has only one proxy.
 const PROCESS_CACHE_MIB: usize = 16;
 const PROXY_CACHE_MIB: usize = 1024;
@@ -66,7 +68,7 @@ pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) ->
     python.detach(|| {
         let client = Client::connect(config);
         let _leaves_at_exit = client.clone().map(LocalClient::new);
-        let idle_limit = if client.is_ok() { PROXY_IDLE_LIMIT } else { Duration::from_millis(20) };
+        let idle_limit = if client.is_ok() { PROXY_IDLE_LIMIT } else { FAILED_PROXY_LIMIT };
         Ok(catena_client::serve_proxy(listener.into(), client, idle_limit)?)
     })
 }

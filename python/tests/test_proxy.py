@@ -1,5 +1,6 @@
 """The read proxy, through which all but the first process of a host read."""
 
+import dataclasses
 import errno
 import json
 import os
@@ -131,6 +132,21 @@ def test_a_proxy_that_reaches_no_cluster_says_why_and_ends(lab):
             return probe.connect_ex(str(_proxy._socket_path(client._settings))) == errno.ECONNREFUSED
 
     eventually(is_gone)
+
+
+def test_loaders_that_wait_out_an_outage_do_not_keep_alive_the_proxy_that_gave_up(lab, monkeypatch, tmp_path):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    with catena.Client(wait_seconds=None, read_proxy=False) as client:
+        client.stat("/")
+        client._settings = dataclasses.replace(client._settings, wait_seconds=1, read_proxy=True)
+        lab.run("pause", "manager-0")
+        try:
+            loaders = [Child(lambda: client.stat("/").st_ino) for _ in range(3)]
+            time.sleep(3)
+        finally:
+            lab.run("resume", "manager-0")
+        assert [loader.result() for loader in loaders] == [client.stat("/").st_ino] * 3
+    lab.run("wait")
 
 
 def test_a_sync_through_the_proxy_covers_the_writes_of_its_process(home, mounted):

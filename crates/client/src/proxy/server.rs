@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::message::{Channel, FileId, MAX_INLINE_BYTES, Reply, Request};
 use super::window::Window;
@@ -27,15 +27,17 @@ const MAX_REQUESTS_IN_A_ROW: usize = 64;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves the processes that connect to `listener`, until none has been connected for `idle_timeout`. If the proxy has
-/// no `client`, it answers every request with the reason.
+/// no `client`, it answers every request with the reason, and ends after `idle_timeout` however busy it is. Processes
+/// that keep asking would otherwise keep a proxy that works from taking its place.
 pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_timeout: Duration) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let proxy = Arc::new(Proxy { client, files: Mutex::default() });
+    let (proxy, began) = (Arc::new(Proxy { client, files: Mutex::default() }), Instant::now());
     runtime().block_on(async {
         let (listener, mut connections) = (tokio::net::UnixListener::from_std(listener)?, JoinSet::new());
         for number in 0.. {
             tokio::select! {
                 biased;
+                () = sleep_until(began + idle_timeout), if proxy.client.is_err() => break,
                 accepted = listener.accept() => match accepted {
                     Ok((stream, _)) => _ = connections.spawn(Connection::run(proxy.clone(), number, stream)),
                     Err(_) => sleep(ACCEPT_RETRY_PAUSE).await,
