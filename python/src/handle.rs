@@ -11,6 +11,7 @@ use crate::backend::Backend;
 use crate::batch::Memory;
 use crate::call::call;
 use crate::paths::clear_privileges;
+use crate::process::claim_sigterm;
 use crate::status::Status;
 
 #[pyclass(frozen, module = "catena._native")]
@@ -92,6 +93,7 @@ impl Handle {
     }
 
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+        claim_sigterm();
         call(python, &self.path, || {
             clear_privileges(self.backend.client()?, self.inode)?;
             change()

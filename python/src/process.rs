@@ -70,6 +70,11 @@ impl LocalClient {
         WATCHING.call_once(watch_for_the_end);
         let connection = Arc::new(Connection { client, is_closed: Mutex::new(false) });
         CONNECTED.lock().push(connection.clone());
+        // Nothing would save the writes of a client that connects after the others have begun to close.
+        if LEAVING.load(Ordering::Acquire) {
+            drop(connection.close());
+            halt_if_leaving();
+        }
         Self(ManuallyDrop::new(connection))
     }
 
@@ -141,12 +146,23 @@ fn watch_for_the_end() {
     // Later than Python's own `atexit`: after every finaliser, which may yet flush a file.
     // SAFETY: the library is never unloaded.
     unsafe { libc::atexit(at_exit) };
-    // SIGTERM is ours only if it would kill outright, which it does not do to a container's first process.
-    if action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL
-        && std::process::id() != 1
+    // SIGTERM does not kill a container's first process.
+    if std::process::id() != 1
         && let Ok(terminator) = thread::Builder::new().name("terminator".into()).spawn(await_termination)
     {
         TERMINATOR.get_or_init(|| terminator.thread().clone());
+        claim_sigterm();
+    }
+}
+
+/// Takes SIGTERM if it would kill outright. Call it before each write: a program that removes a handler of its own puts
+/// back the default, since Python does not know of ours.
+pub fn claim_sigterm() {
+    if TERMINATOR.get().is_some()
+        && !is_inherited()
+        && !LEAVING.load(Ordering::Acquire)
+        && action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL
+    {
         // SAFETY: the handler only sets a flag and wakes a thread, which takes no lock.
         unsafe { libc::signal(libc::SIGTERM, handler_address(on_terminate)) };
     }

@@ -128,6 +128,11 @@ ENDINGS = {
     "finaliser": ("import io; text = io.TextIOWrapper(file); text.write('!')", 0),
     "os._exit": ("file.write(b'!'); os._exit(4)", 4),
     "SIGTERM": ("file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()", -signal.SIGTERM),
+    "SIGTERM after a handler has come and gone": (
+        "signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))\n"
+        "file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()",
+        -signal.SIGTERM,
+    ),
     "Ctrl-C": (
         "import threading; file.write(b'!')\n"
         "threading.Thread(target=lambda kept=file: threading.Event().wait(), daemon=True).start()\n"
@@ -170,6 +175,23 @@ def test_every_write_that_returns_while_sigterm_is_handled_is_saved(home, mounte
         assert process.wait(60) == -signal.SIGTERM
         saved = "".join(path.read_text() for path in mounted[0].glob(f"{attempt}-*"))
         assert set(returned) <= set(saved.splitlines(keepends=True))
+
+
+def test_a_client_that_connects_while_sigterm_is_handled_loses_no_write(home, mounted):
+    program = """
+        import itertools
+        files = [client.open(f"{path}/large", "wb")]
+        files[0].write(bytes(100 << 20))
+        os.kill(os.getpid(), signal.SIGTERM)
+        for count in itertools.count():
+            files.append(catena.Client().open(f"{path}/{count}", "wb"))
+            files[-1].write(b"returned")
+            os.write(1, b"%d\\n" % count)
+    """
+    process = interpreter(program, home)
+    returned = process.stdout.read().split()
+    assert process.wait(60) == -signal.SIGTERM
+    assert [name for name in returned if (mounted[0] / name).read_bytes() != b"returned"] == []
 
 
 def test_a_programs_own_handler_for_sigterm_is_left_alone(home, mounted):
