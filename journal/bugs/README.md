@@ -56,6 +56,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
+| [Python: fsspec's `mv` could lose files](fsspec-move-loses-files.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
@@ -151,6 +152,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive on a full file system did not reopen](drive-on-a-full-file-system-did-not-reopen.md) | hang or crash |
 | [Replacing expired credentials made every meta server exit](expired-credentials-stopped-every-meta-server.md) | hang or crash |
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
+| [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
 | [A checkpoint to one file hung on every host when the cluster filled up](full-cluster-hung-shared-checkpoint.md) | hang or crash |
 | [A hidden caller's `ftruncate` of a mapped file waited a minute](hidden-truncate-waited-for-a-drop.md) | hang |
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |
@@ -203,6 +205,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |
+| [Python: SIGTERM could still lose writes that had returned](python-sigterm-misses-writes.md) | broken promise |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |

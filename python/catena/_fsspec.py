@@ -8,6 +8,7 @@ import secrets
 import shutil
 import stat
 import sys
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -156,8 +157,12 @@ class CatenaFileSystem(AbstractFileSystem):
         else:
             is_into = str(path2).endswith("/") or self._kind(path2, follow=False) == stat.S_IFDIR
             moves = [(path1, _inside(path2, path1) if is_into else path2)]
+        moves = [(plain(source), plain(target)) for source, target in moves]
+        targets = Counter(target for _, target in moves)
+        if repeated := [target for target, count in targets.items() if count > 1]:
+            raise OSError(errno.EEXIST, "several files would be moved to one name", repeated[0])
         for source, target in moves:
-            self._move(plain(source), plain(target))
+            self._move(source, target)
 
     def _move(self, source: str, target: str) -> None:
         if self.lexists(source):
@@ -167,12 +172,14 @@ class CatenaFileSystem(AbstractFileSystem):
         except OSError as error:
             if error.errno != errno.EXDEV:
                 raise
-            # Only what was copied is removed, so a file that has appeared meanwhile is not lost.
-            for copied in self._copy_tree(source, target):
-                self._remove(copied, depth=0)
+            # Only what was copied is removed, so a file that has appeared or changed meanwhile is not lost.
+            for path, copied in self._copy_tree(source, target):
+                if _version(self.client.stat(path, follow_symlinks=False)) != _version(copied):
+                    raise OSError(errno.EBUSY, "it changed while it was being moved", path) from None
+                self._remove(path, depth=0)
 
-    def _copy_tree(self, source: str, target: str) -> list[str]:
-        """Returns what it has copied, each directory after its contents.
+    def _copy_tree(self, source: str, target: str) -> list[tuple[str, stat_result]]:
+        """Returns what it has copied, as it was before, and each directory after its contents.
 
         A move is no part of a transaction, which could otherwise discard the only copy.
         """
@@ -180,26 +187,36 @@ class CatenaFileSystem(AbstractFileSystem):
         if stat.S_ISLNK(status.st_mode):
             self.client.symlink(self.client.readlink(source), target)
         elif stat.S_ISDIR(status.st_mode):
-            self.makedirs(target, exist_ok=True)
+            # As a rename does, it replaces only an empty directory.
+            with suppress(FileNotFoundError):
+                self.client.rmdir(target)
+            self.client.mkdir(target, 0o700)
             for name in self.client.listdir(source):
                 copied += self._copy_tree(posixpath.join(source, name), posixpath.join(target, name))
             self.client.chmod(target, status.st_mode)
         else:
-            self._replace_with_copy(source, target, status.st_mode)
-        return [*copied, source]
+            status = self._replace_with_copy(source, target)
+        return [*copied, (source, status)]
 
-    def _replace_with_copy(self, source: str, target: str, mode: int) -> None:
+    def _replace_with_copy(self, source: str, target: str) -> stat_result:
         with self.client.open(source) as original:
-            draft = _Draft(self.client, target, "wb")
+            # As a rename does, this fails if writes were dropped. It also settles the file's times.
+            original.fsync()
+            status, draft = original.stat(), _Draft(self.client, target, "wb")
             try:
-                self.client.chmod(draft.name, mode & 0o777)
+                self.client.chmod(draft.name, status.st_mode & 0o777)
                 _copy(original, draft)
+                # The copy belongs to whoever moves it, whose rights the owner must not gain.
+                mode, made = status.st_mode, draft.stat()
+                if (made.st_uid, made.st_gid) != (status.st_uid, status.st_gid):
+                    mode &= ~(stat.S_ISUID | stat.S_ISGID)
                 self.client.chmod(draft.name, mode)
                 draft.commit()
             except BaseException:
                 with suppress(OSError):
                     draft.discard()
                 raise
+        return status
 
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
         if self.isdir(path1):
@@ -319,6 +336,12 @@ def _describe(path: str, status: stat_result, is_link: bool = False) -> dict[str
         "created": status.st_ctime,
         **{name: getattr(status, f"st_{name}") for name in ("mode", "uid", "gid", "mtime", "ino", "nlink")},
     }
+
+
+def _version(status: stat_result) -> tuple[int, ...]:
+    """A directory's size and time change as the move empties it."""
+    is_directory = stat.S_ISDIR(status.st_mode)
+    return (status.st_ino,) if is_directory else (status.st_ino, status.st_size, status.st_mtime_ns)
 
 
 def _inside(directory: Path, source: Path) -> str:

@@ -1,6 +1,8 @@
 """fsspec's own suite for file systems, and what it leaves out."""
 
+import errno
 import gzip
+import os
 import pickle
 import shutil
 import signal
@@ -177,6 +179,63 @@ def test_a_move_between_volumes_removes_only_what_it_has_copied(fs, home, mounte
     with suppress(OSError):
         fs.mv(f"{home}/a", f"/volume-1{home}")
     assert fs.cat(f"/volume-1{home}/first") == b"1" and fs.cat(f"{home}/a/second") == b"2"
+
+
+def test_a_move_refuses_to_give_two_files_one_name(fs, home):
+    fs.pipe(files := {f"{home}/{rank}/model": b"%d" % rank for rank in range(2)})
+    pytest.raises(FileExistsError, fs.mv, f"{home}/*/model", f"{home}/out")
+    assert fs.cat(f"{home}/*/*") == files
+
+
+@pytest.mark.parametrize("volume", ["", "/volume-1"], ids=["in a volume", "between volumes"])
+def test_a_move_of_a_directory_replaces_no_files_at_its_target(fs, home, volume):
+    fs.pipe({f"{home}/a/f": b"moved", f"{volume}{home}/full/a/f": b"kept"})
+    fs.makedirs(f"{volume}{home}/linked")
+    fs.symlink("../full/a", f"{volume}{home}/linked/a")
+    for target, expected in [("full", errno.ENOTEMPTY), ("linked", errno.ENOTDIR)]:
+        assert pytest.raises(OSError, fs.mv, f"{home}/a", f"{volume}{home}/{target}").value.errno == expected
+    assert (fs.cat(f"{home}/a/f"), fs.cat(f"{volume}{home}/full/a/f")) == (b"moved", b"kept")
+
+
+@pytest.mark.parametrize("change", ["replaced", "appended to"])
+def test_a_move_between_volumes_keeps_a_file_that_has_changed(fs, home, mounted, monkeypatch, change):
+    fs.pipe({f"{home}/latest": b"1", f"{home}/next": b"12"})
+    real_rename = fs.client.rename
+
+    def rename_and_change_the_source(*arguments, **options):
+        real_rename(*arguments, **options)
+        if change == "replaced":
+            (mounted[0] / "next").rename(mounted[0] / "latest")
+        else:
+            with open(mounted[0] / "latest", "ab") as file:
+                file.write(b"2")
+
+    monkeypatch.setattr(fs.client, "rename", rename_and_change_the_source)
+    assert pytest.raises(OSError, fs.mv, f"{home}/latest", f"/volume-1{home}").value.errno == errno.EBUSY
+    assert fs.cat(f"{home}/latest") == b"12"
+
+
+def test_a_move_between_volumes_takes_a_file_that_another_host_has_not_synced(fs, home, mounted):
+    with open(mounted[0] / "f", "wb", buffering=0) as file:
+        file.write(b"unsynced")
+        fs.mv(f"{home}/f", f"/volume-1{home}")
+    assert fs.ls(home) == [] and fs.cat(f"/volume-1{home}") == b"unsynced"
+
+
+def test_a_move_between_volumes_gives_nobody_new_rights(fs, home, mounted, monkeypatch):
+    fs.pipe(f"{home}/private/program", b"1")
+    os.chown(mounted[0] / "private/program", 1234, 1234)
+    fs.chmod(f"{home}/private/program", 0o6755)
+    fs.chmod(f"{home}/private", 0o700)
+    moved, modes, real_rename = f"/volume-1{home}", [], fs.client.rename
+
+    def rename_and_look(*arguments, **options):
+        real_rename(*arguments, **options)
+        modes.append(fs.info(moved)["mode"] & 0o777)
+
+    monkeypatch.setattr(fs.client, "rename", rename_and_look)
+    fs.mv(f"{home}/private", moved)
+    assert modes == [0o700] and fs.info(f"{moved}/program")["mode"] & 0o7777 == 0o755
 
 
 def test_a_file_system_takes_every_setting_of_a_client(lab):
