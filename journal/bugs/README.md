@@ -57,6 +57,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
 | [Python: fsspec's `mv` could lose files](fsspec-move-loses-files.md) | lost data |
+| [Python: fsspec's `rm` could remove the wrong files](fsspec-removes-the-wrong-files.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |

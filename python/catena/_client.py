@@ -128,10 +128,10 @@ class Client:
         self._session().mkdir(plain(path), mode)
 
     def rmdir(self, path: Path) -> None:
-        self._session().rmdir(plain(path))
+        self._session().remove(plain(path), is_directory=True, levels=0)
 
     def unlink(self, path: Path) -> None:
-        self._session().unlink(plain(path))
+        self._session().remove(plain(path), is_directory=False, levels=0)
 
     def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
         """Atomic and durable, as are the writes to the file by then."""

@@ -9,11 +9,11 @@ import shutil
 import stat
 import sys
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from glob import has_magic
-from os import stat_result
+from os import PathLike, stat_result
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -130,17 +130,28 @@ class CatenaFileSystem(AbstractFileSystem):
 
     def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes a link itself, and never what it leads to."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
         depth = (-1 if maxdepth is None else maxdepth) if recursive else 0
-        for each in reversed(self.expand_path(path, maxdepth=maxdepth)):
+        for each in reversed(self._expand(path, maxdepth)):
             self._remove(each, depth)
 
-    def _remove(self, path: str, depth: int) -> None:
-        if self._kind(path, follow=False) != stat.S_IFDIR:
-            return self.client.unlink(path)
-        for name in self.client.listdir(path) if depth else ():
+    def _remove(self, path: str, depth: int, levels: int = 0) -> None:
+        """`levels` is how far `path` lies below the top of the removal."""
+        is_directory = self._kind(path, follow=False) == stat.S_IFDIR
+        for name in self.client.listdir(path) if is_directory and depth else ():
             with suppress(FileNotFoundError):
-                self._remove(posixpath.join(path, name), depth - 1)
-        self.client.rmdir(path)
+                self._remove(posixpath.join(path, name), depth - 1, levels + 1)
+        self.client._session().remove(path, is_directory, levels)
+
+    def _expand(self, paths: Path | Iterable[Path], maxdepth: int | None = None) -> list[str]:
+        """As `expand_path`, except that a name which exists is never taken for a pattern."""
+        names = {plain(path) for path in ([paths] if isinstance(paths, str | PathLike) else paths)}
+        patterns = {name for name in names if has_magic(name) and not self.lexists(name)}
+        matches = {match for pattern in patterns for match in self.glob(pattern, maxdepth=maxdepth)}
+        if not (found := names - patterns | matches):
+            raise FileNotFoundError(paths)
+        return sorted(found)
 
     def mv(
         self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
@@ -151,7 +162,7 @@ class CatenaFileSystem(AbstractFileSystem):
         if isinstance(path1, list) and isinstance(path2, list):
             moves = list(zip(path1, path2, strict=True))
         elif isinstance(path1, list) or has_magic(plain(path1)) and not self.lexists(path1):
-            moves = [(source, _inside(path2, source)) for source in self.expand_path(path1)]
+            moves = [(source, _inside(path2, source)) for source in self._expand(path1)]
         elif plain(path1) == plain(path2):
             return
         else:

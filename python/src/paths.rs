@@ -29,6 +29,8 @@ struct Entry {
     found: Option<Attributes>,
     /// From the root down to what was found, or else to the directory.
     ancestors: Vec<Attributes>,
+    /// How many names of the path come after the last link that was followed.
+    names_after_link: usize,
 }
 
 impl Entry {
@@ -121,14 +123,18 @@ impl<'a> Paths<'a> {
         self.backend.reader().readlink(self.walk(path, false)?.existing()?.inode)
     }
 
-    pub fn unlink(&self, path: &[u8]) -> Result<()> {
-        let entry = self.removable(path, Errno::ISDIR)?;
-        self.backend.client()?.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, false)
-    }
-
-    pub fn rmdir(&self, path: &[u8]) -> Result<()> {
-        let entry = self.removable(path, Errno::INVAL)?;
-        self.backend.client()?.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, true)
+    /// The nearest `levels` directories of the path must not be links. Whoever can write in a tree could otherwise
+    /// lead its removal into another tree.
+    pub fn remove(&self, path: &[u8], is_directory: bool, levels: usize) -> Result<()> {
+        let entry = self.walk(path, false)?;
+        if entry.names_after_link <= levels {
+            return Err(Errno::NOTDIR.into());
+        } else if entry.is_dot() {
+            return Err(if is_directory { Errno::INVAL } else { Errno::ISDIR }.into());
+        }
+        self.identity.check_may_remove(&entry.directory, &entry.existing()?)?;
+        let by = self.identity.requester();
+        self.backend.client()?.remove_as(by, entry.directory.inode, &entry.name, is_directory)
     }
 
     pub fn rename(&self, source: &[u8], target: &[u8], mode: RenameMode) -> Result<()> {
@@ -232,15 +238,6 @@ impl<'a> Paths<'a> {
         self.identity.creator(permissions)
     }
 
-    fn removable(&self, path: &[u8], if_dot: Errno) -> Result<Entry> {
-        let entry = self.walk(path, false)?;
-        if entry.is_dot() {
-            return Err(if_dot.into());
-        }
-        self.identity.check_may_remove(&entry.directory, &entry.existing()?)?;
-        Ok(entry)
-    }
-
     /// `follow` is about a link at the very end. Trailing slashes mean nothing, as everywhere in fsspec.
     fn walk(&self, path: &[u8], follow: bool) -> Result<Entry> {
         if path.contains(&0) {
@@ -248,6 +245,7 @@ impl<'a> Paths<'a> {
         }
         let mut ancestors = vec![self.backend.reader().getattr(ROOT)?];
         let (mut ahead, mut links): (Vec<_>, _) = (names_backwards(path).collect(), 0);
+        let mut names_after_link = usize::MAX;
         loop {
             let name = ahead.pop().unwrap_or_else(|| b".".into());
             let directory = *ancestors.last().expect("the root stays");
@@ -257,6 +255,7 @@ impl<'a> Paths<'a> {
             match found {
                 Some(link) if link.kind == Kind::Symlink && (follow || !ahead.is_empty()) => {
                     links += 1;
+                    names_after_link = names_after_link.min(ahead.len());
                     if links > MAX_LINKS {
                         return Err(Errno::LOOP.into());
                     }
@@ -264,7 +263,9 @@ impl<'a> Paths<'a> {
                     ancestors.truncate(if target.starts_with(b"/") { 1 } else { ancestors.len() - 1 });
                     ahead.extend(names_backwards(&target));
                 }
-                _ if ahead.is_empty() => return Ok(Entry { directory, name, found, ancestors }),
+                _ if ahead.is_empty() => {
+                    return Ok(Entry { directory, name, found, ancestors, names_after_link });
+                }
                 Some(_) => {}
                 None => return Err(Errno::NOENT.into()),
             }

@@ -145,12 +145,8 @@ impl Session {
         self.by_path(python, &path, |paths, path| paths.mkdir(path, mode))
     }
 
-    fn rmdir(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
-        self.by_path(python, &path, |paths, path| paths.rmdir(path))
-    }
-
-    fn unlink(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
-        self.by_path(python, &path, |paths, path| paths.unlink(path))
+    fn remove(&self, python: Python<'_>, path: OsString, is_directory: bool, levels: usize) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.remove(path, is_directory, levels))
     }
 
     fn rename(&self, python: Python<'_>, source: OsString, target: OsString, replace: bool) -> PyResult<()> {

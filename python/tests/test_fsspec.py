@@ -140,6 +140,41 @@ def test_removing_and_walking_do_not_go_through_links(fs, home):
     assert fs.find(home) == [f"{home}/kept/f"]
 
 
+def test_a_name_that_exists_is_not_taken_for_a_pattern(fs, home, mounted):
+    for name in ["a[1]", "a1", "b[1]", "b1", "*"]:
+        (mounted[0] / name).touch()
+    fs.rm(f"{home}/a[1]")
+    fs.rm([f"{home}/*"])
+    fs.mv([f"{home}/b[1]"], f"{home}/into")
+    assert fs.find(home) == [f"{home}/{name}" for name in ("a1", "b1", "into/b[1]")]
+
+
+@pytest.mark.parametrize("swapped", ["tree", "tree/sub"])
+def test_a_removal_is_not_led_away_by_a_link_that_replaces_a_directory(
+    fs, home, mounted, monkeypatch, swapped
+):
+    fs.pipe({f"{home}/tree/sub/f": b"", f"{home}/kept/f": b"kept", f"{home}/kept/sub/f": b"kept"})
+    real_listdir = fs.client.listdir
+
+    def swap_and_list(path):
+        if path == f"{home}/tree/sub":
+            (mounted[0] / swapped).rename(mounted[0] / "aside")
+            (mounted[0] / swapped).symlink_to(f"{home}/kept")
+        return real_listdir(path)
+
+    monkeypatch.setattr(fs.client, "listdir", swap_and_list)
+    pytest.raises(NotADirectoryError, fs.rm, f"{home}/tree", recursive=True)
+    assert fs.cat(f"{home}/kept/f") == fs.cat(f"{home}/kept/sub/f") == b"kept"
+
+
+def test_a_tree_is_removed_through_a_link_that_leads_to_its_parent(fs, home):
+    fs.pipe(f"{home}/real/tree/sub/f", b"")
+    fs.symlink("real", f"{home}/first")
+    fs.symlink("first/.", f"{home}/second")
+    fs.rm(f"{home}/second/tree", recursive=True)
+    assert fs.ls(f"{home}/real") == []
+
+
 def test_a_file_is_not_copied_over_itself(fs, home):
     fs.pipe(f"{home}/f", b"kept")
     with pytest.raises(shutil.SameFileError):
