@@ -159,6 +159,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |
 | [A drive that hung while it was opened stopped its server's heartbeat](hung-drive-stopped-its-servers-heartbeat.md) | hang or crash |
 | [A chain's only member lost its heirs although its drive hung](hung-member-lost-its-heirs.md) | hang or crash |
+| [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |

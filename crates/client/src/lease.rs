@@ -150,6 +150,7 @@ impl Core {
     ) -> Result<Release> {
         inode.wait_while(state, |state| state.is_giving_up_mode)?;
         state.is_giving_up_mode = true;
+        inode.changed.notify_all();
         let outcome = self.flush_and_end_mode(inode, state, then);
         state.is_giving_up_mode = false;
         inode.changed.notify_all();

@@ -196,6 +196,28 @@ fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
     assert_eq!(reader.read(2 * MIB, 8), b"survivor");
 }
 
+#[test]
+fn an_interrupted_write_does_not_wait_for_its_hosts_other_writes() {
+    let cluster = Cluster::up();
+    let [writer, other] = share(&cluster);
+    let servers = cluster.plan().nodes(Kind::Storage);
+    servers.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let stuck = start_write(&writer, 0, b"s");
+    let interrupt = Interrupt::default();
+    let guard = interrupt.clone();
+    let killed =
+        Call::start(&writer, move |file| errno(guard.guard(|| file.client.write(file.handle, 0, b"k"))));
+    sleep(Duration::from_secs(1));
+    interrupt.raise();
+    killed.outcome("the interrupted write");
+    let later = start_write(&writer, 0, b"l");
+    servers.iter().for_each(|&server| cluster.resume(server).unwrap());
+
+    assert_eq!(later.outcome("the later write"), None);
+    stuck.outcome("the other write");
+    assert_ne!(other.read(0, 1), b"k");
+}
+
 /// The limit on tasks applies to a whole process, so the test runs itself in another.
 #[test]
 fn writes_wait_while_no_thread_can_be_started() {

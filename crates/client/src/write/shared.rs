@@ -159,6 +159,10 @@ fn fencing_failure<T>(
 ) -> Result<T> {
     let outcome = pinning_mode(inode, state, write);
     if state.shared.in_doubt && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled)) {
+        // Meta answers for the other hosts. This one begins no call under a mode that it is giving up.
+        let is_in_use =
+            |state: &State| state.is_shared() && state.shared.in_doubt && !state.is_giving_up_mode;
+        let _ = interrupt::shielded(|| inode.wait_while(state, is_in_use));
         let releases = vec![Release { abandon: true, ..state.release(inode.id) }];
         let call = || inode.session.call_releasing(releases, Operation::AwaitFence { inode: inode.id });
         // This fails only if the client has stopped, or if meta is older. The mode's release then has the file fenced.

@@ -328,7 +328,9 @@ impl Volume {
             Operation::CheckReadersWait { inode } => {
                 return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });
             }
-            Operation::AwaitFence { inode } => return self.await_fence(*inode).map(|()| Reply::Done),
+            Operation::AwaitFence { inode } => {
+                return self.await_fence(*inode, Some(client)).map(|()| Reply::Done);
+            }
 
             Operation::Create { parent, name, inode } => {
                 self.create(client, *parent, name, inode).map(Outcome::Created)

@@ -169,12 +169,21 @@ impl Volume {
 
     /// Succeeds once nobody holds any of `rights`, except that `spared` may keep `Cached`.
     pub(super) fn recall(&mut self, inode: InodeId, rights: &[Right], spared: Option<ClientId>) -> Attempt {
+        self.recall_unless(inode, rights, |right, client| right == Right::Cached && spared == Some(client))
+    }
+
+    /// Succeeds once nobody holds any of `rights`, except where `may_keep` allows it.
+    pub(super) fn recall_unless(
+        &mut self,
+        inode: InodeId,
+        rights: &[Right],
+        may_keep: impl Fn(Right, ClientId) -> bool,
+    ) -> Attempt {
         let mut clear = true;
         for &right in rights {
             let mut right_clear = !self.may_be_unreclaimed(inode, right);
             for client in self.leases.holders_of(inode, right).collect::<Vec<_>>() {
-                right_clear &=
-                    (right == Right::Cached && spared == Some(client)) || self.take(inode, right, client);
+                right_clear &= may_keep(right, client) || self.take(inode, right, client);
             }
             if right == Right::Names || right == Right::Cached && self.tree.is_directory(inode) {
                 self.contention.record_need(inode, right);

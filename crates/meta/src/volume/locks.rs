@@ -96,7 +96,7 @@ impl Volume {
         }
         if lock.kind != LockKind::Unlock {
             let may_wait = waited < if wait { LOCK_WAIT } else { MAX_FENCE_WAIT };
-            self.await_fence(inode)
+            self.await_fence(inode, None)
                 .map_err(|error| if may_wait { error } else { Error::WouldBlock.into() })?;
         }
         let locks = with_lock(self.tree.locks(inode), wanted);

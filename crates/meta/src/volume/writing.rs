@@ -76,8 +76,13 @@ impl Volume {
 
     /// Succeeds once no write that may still land can overtake a later call. The fence itself need not be in place,
     /// since no lease on a suspect file is granted before it is. So this does not wait for the file's chains.
-    pub(super) fn await_fence(&mut self, inode: InodeId) -> Attempt {
-        if self.tree.taint(inode) < Taint::Suspect { Ok(()) } else { self.recall(inode, Right::MODES, None) }
+    ///
+    /// `leaving` is a client that begins no more calls under its mode. Those in flight may be waiting for a chain.
+    pub(super) fn await_fence(&mut self, inode: InodeId, leaving: Option<ClientId>) -> Attempt {
+        if self.tree.taint(inode) < Taint::Suspect {
+            return Ok(());
+        }
+        self.recall_unless(inode, Right::MODES, |_, client| leaving == Some(client))
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.

@@ -699,7 +699,7 @@ pub enum Operation {
     },
 
     /// Waits until nobody can use the file before it has been fenced, if a lost or failed write may still land in it.
-    /// Every later call then comes after that write, or the write never lands.
+    /// Every later call then comes after that write, or the write never lands. The caller must have stopped using its own mode.
     AwaitFence {
         /// The file that was written.
         inode: InodeId,
