@@ -23,6 +23,8 @@ use crate::volume::{Attempt, AttemptError, Volume};
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Finding a directory's first entry costs about as much as reading this many.
 const DIRECTORY_COST: usize = 4;
+/// Every file that was last truncated needs a repair. The volume's other jobs must not queue behind all of those.
+const MAX_REPAIRS_AT_ONCE: usize = 256;
 
 /// A volume has one barrier at a time.
 #[derive(Debug, Default)]
@@ -94,12 +96,18 @@ impl Volume {
         if barrier.unread.is_empty() { Ok(barrier.members.count()) } else { Err(self.wait_for_time()) }
     }
 
-    /// Succeeds once no member has a write epoch or an unwritten append. Works on all such members at once.
+    /// Succeeds once no member has a write epoch or an unwritten append. Recalls all their writers at once.
     pub(super) fn quiesce_members(&mut self) -> Attempt {
         let appended = self.tree.appending.keys().filter(|&&inode| self.backlogs.is_pending(inode));
         let written = self.tree.write_epochs.keys().chain(appended).copied();
-        let mut result = Ok(());
-        for inode in Vec::from_iter(written.filter(|&inode| self.is_behind_barrier(inode))) {
+        let is_in_use =
+            |&inode: &InodeId| self.tree.is_being_written(inode) || self.backlogs.is_pending(inode);
+        let (in_use, mut unrepaired): (Vec<_>, Vec<_>) =
+            written.filter(|&inode| self.is_behind_barrier(inode)).partition(is_in_use);
+        let mut result =
+            if unrepaired.len() > MAX_REPAIRS_AT_ONCE { Err(self.wait_for_time()) } else { Ok(()) };
+        unrepaired.truncate(MAX_REPAIRS_AT_ONCE);
+        for inode in unrepaired.into_iter().chain(in_use) {
             match self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail)) {
                 Ok(()) if !self.tree.write_epochs.contains_key(&inode) => {}
                 Ok(()) => result = Err(AttemptError::Wait(inode)),

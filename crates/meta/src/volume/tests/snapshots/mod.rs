@@ -137,6 +137,24 @@ fn a_lost_writer_is_fenced_first_and_a_stalled_fence_fails_the_snapshot_but_free
 }
 
 #[test]
+fn a_snapshot_trims_all_truncated_files_but_not_all_at_once() {
+    let (mut rig, files) = (Rig::with_snapshots(), 600);
+    for number in 0..files {
+        let inode = rig.make_written(&format!("file-{number}"), 100);
+        rig.call(A, truncate(inode, 50)).unwrap();
+    }
+    let (snapshot, mut trimmed) = (rig.send(B, create_snapshot(ROOT, "v1")), 0);
+    while rig.wait(snapshot, TICK).map(Result::unwrap).is_none() {
+        assert!(rig.jobs.len() < files / 2, "{} jobs at once", rig.jobs.len());
+        if !rig.jobs.is_empty() {
+            rig.finish(Ok(Layout::default()));
+            trimmed += 1;
+        }
+    }
+    assert_eq!(trimmed, files);
+}
+
+#[test]
 fn a_barrier_ends_with_the_session_that_began_it() {
     let mut rig = Rig::with_snapshots();
     rig.make_owned(B, "file");
