@@ -29,7 +29,7 @@ A drop waits in the kernel for each page that is being read or written back.
 - A page read may be waiting for the very lease that the drop is giving back. The drop goes around it, and it starts again under the next lease.
 - Waiting page reads could fill the kernel's queue, so [their read-ahead is made to fail](bugs/read-ahead-blocks-a-drop-of-pages.md), or is kept out of it.
 - A write-back may need ownership. During a drop it is queued, and answered [once other hosts' reads wait for it](bugs/read-after-munmap-misses-stores.md). It then counts as an unsynced write.
-- The kernel writes nothing back during a truncate, which itself gives the lease back. That drop is waited for only 0.25 s, and the mount then goes around the modified pages.
+- The kernel writes nothing back during a truncate, which itself gives the lease back. That drop is waited for only 0.25 s, and the truncate then [takes the file back ahead of other hosts](bugs/mapping-stays-stale-on-a-cut-off-host.md).
 
 Page reads get a turn of 25 ms once their lease is wanted, so that both sides make progress. The kernel drops modified pages one request
 at a time, so a writer can wait long for a drop: up to 18 s behind 600 threads that stored all over 150 MiB, on an overloaded machine.

@@ -11,15 +11,18 @@ process drops pages only once it has reached the cluster. While the serving proc
 **Fix.** A drop begins 2 s before the lease ends, and write-backs are answered at once while it lasts. The supervisor drops the pages of
 open files when the serving process has died, or has not run by then. It goes around the pages that wait for a request.
 
-A lease also goes back with its drop unfinished: after 60 s without a write-back, or after 0.25 s while this host truncates the file, because the kernel writes
-no page back during a truncate (`fuse_set_nowrite`). One modified page then kept all later pages readable after another host's write, with no fault. The serving process now first goes around such pages too.
+A mapping was also stale during its own host's truncate, with no fault. The kernel writes no page back then (`fuse_set_nowrite`), so a drop cannot finish, and the truncate gave
+the lease back all the same. Now such a truncate releases its lease in the very call that changes the size (`then_own`). That call goes ahead of the others that wait, and its reply grants ownership.
+Recalls wait until the truncate has returned and the drop has ended. Wherever a lease still goes back with its drop unfinished, the serving process first goes around the modified pages.
 
-**Cost.** A truncate of a file with modified pages takes a thread for each page that it goes around, up to 1,024 in all, and up to about half a second more.
+**Cost.** Other hosts wait for such a truncate and its drop, for up to 15 s. Going around takes a thread for each page, up to 1,024 in all, but an owner's truncate no longer needs it.
 
 **What remains.** A load makes no request, so some process of the mount must run to stop it. Pages stay if the supervisor is frozen or
-killed too, and for a moment after a whole machine thaws. Going around stops at about a hundred modified pages, and cannot unmap a page whose write-back has already begun.
-So with more than that, a mapping can be stale until its own host's truncate returns. A truncate that kept its ownership, and went ahead of the calls that recall it, would end that case.
-That needs a new request, and has not been tried.
+killed too, and for a moment after a whole machine thaws. Going around stops at about a hundred modified pages. With more, a mapping can be stale until its host's truncate returns if:
+
+- two hosts that both have modified pages truncate the file at once;
+- the truncate is a hidden caller's and is refused, or takes over 15 s, or the meta leader is of the last release;
+- another host's recall has waited 0.25 s before the truncate is ready to be sent, as when it must first apply earlier write-backs.
 
 **Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`. Its case with a frozen
-supervisor is expected to fail. So, in most runs, is the case of 2,000 pages in `test_a_mapping_is_current_while_its_host_truncates_the_file`, in `testing/regressions/test_mapped_stores.py`.
+supervisor is expected to fail. `test_a_mapping_is_current_while_its_host_truncates_the_file` in `testing/regressions/test_mapped_stores.py` shows the truncate.

@@ -307,10 +307,7 @@ def test_a_host_with_modified_pages_can_truncate_the_file(lab):
     expect(found == b"s" * (PAGE + 1), f"the file has {summary(found)}")
 
 
-@pytest.mark.parametrize(
-    "modified",
-    [3, pytest.param(2000, marks=known_issue("mapping-stays-stale-on-a-cut-off-host", sometimes=True))],
-)
+@pytest.mark.parametrize("modified", [3, 2000])
 def test_a_mapping_is_current_while_its_host_truncates_the_file(lab, modified):
     lab.up()
     size, last = (modified + 2) * PAGE, modified * PAGE

@@ -12,7 +12,7 @@ use catena_wire::meta::{
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
-use crate::inode::{Inode, State};
+use crate::inode::{Guard, Inode, State};
 use crate::{Client, Error, Handle, Result};
 
 /// An inode's attributes, as `stat` reports them.
@@ -148,7 +148,18 @@ impl From<AttributeChanges> for meta::AttributeChanges {
         let AttributeChanges { permissions, uid, gid, size, accessed, modified, clear_set_id, if_owned_by } =
             changes;
         let (accessed, modified) = (accessed.map(SetTime::from), modified.map(SetTime::from));
-        Self { permissions, uid, gid, size, only_grow: false, accessed, modified, clear_set_id, if_owned_by }
+        Self {
+            permissions,
+            uid,
+            gid,
+            size,
+            only_grow: false,
+            accessed,
+            modified,
+            clear_set_id,
+            if_owned_by,
+            then_own: false,
+        }
     }
 }
 
@@ -325,7 +336,8 @@ impl Core {
     /// The kernel holds write-backs up until a truncate returns. Those of an unfinished drop are then answered at once,
     /// so other hosts' reads must wait for them. If this fails, the write-backs ask again and report the error.
     pub fn own_for_write_backs(&self, inode: &Arc<Inode>) {
-        if self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().writable_opens > 0 {
+        let lacks_ownership = |state: &State| state.writable_opens > 0 && state.owner.is_none();
+        if self.inodes.invalidator.is_dropping(inode.id) && lacks_ownership(&inode.state.lock()) {
             // A recall of the truncate's cached lease would wait for the drop.
             let release = self.release_early(inode, false, true);
             let _ = self.acquire(inode, &mut inode.state.lock(), Want::Map, release);
@@ -336,7 +348,7 @@ impl Core {
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         file: Option<&OpenFile>,
-        changes: meta::AttributeChanges,
+        mut changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
@@ -351,15 +363,26 @@ impl Core {
             None => Ok(()),
         };
         check(&state)?;
+        state.keep_lease_for_truncate();
         if self.grow_as_owner(inode, &mut state, &changes)? {
             drop(state);
             return self.status(inode).map_err(Error::after_partial_change);
         }
         let ends_mode =
             (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
-        let mut releases = Vec::from_iter(
-            ends_mode.then(|| self.give_up_mode(inode, &mut state, AfterCommit::Release)).transpose()?,
-        );
+        let mut releases = Vec::new();
+        if ends_mode {
+            releases.push(self.after_dropping_pages(inode, &mut state, |state| {
+                changes.then_own = state.is_drop_held_up_by_truncate();
+                if changes.then_own {
+                    // This leaves a cached lease, which keeps writers out until the call releases it.
+                    self.give_up_mode_at_once(inode, state, AfterCommit::Cache)?;
+                }
+                self.give_up_mode_at_once(inode, state, AfterCommit::Release)
+            })?);
+        }
+        // The call may wait for the recall of a lease that another thread gets meanwhile.
+        state.pages.kept_by = None;
         let errors = state.errors.counts();
         drop(state);
         releases.extend(self.release_early(inode, true, false));
@@ -369,6 +392,12 @@ impl Core {
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
         self.apply_info(inode, &mut state, &info, ticket.sent);
+        if state.owner.is_some() {
+            state.keep_lease_for_truncate();
+        } else if changes.then_own {
+            // A leader of protocol version 7 grants no ownership here.
+            Guard::unlocked(&mut state, || self.inodes.invalidator.go_around(inode.id));
+        }
         if changes.size == Some(0) && !changes.only_grow {
             state.errors.record_emptied(&errors);
             state.save();

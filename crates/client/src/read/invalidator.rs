@@ -49,6 +49,10 @@ impl Invalidator {
         self.callback.get_or_init(|| Box::new(drop_pages));
     }
 
+    pub fn go_around(&self, inode: InodeId) {
+        self.go_around.get().inspect(|go_around| go_around(inode));
+    }
+
     pub fn is_dropping(&self, inode: InodeId) -> bool {
         self.unfinished.lock().contains_key(&inode)
     }

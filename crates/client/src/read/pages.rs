@@ -20,6 +20,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
@@ -45,6 +46,8 @@ const MAX_DROP_TIME: Duration = Duration::from_secs(60);
 /// The kernel writes no page back while it waits for a truncate, and the truncate waits for the lease to go back. So a
 /// drop that has met a modified page cannot finish first.
 const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
+/// The same while the truncate [keeps the lease](Pages::kept_by). It is time enough for a dead follower to expire.
+const MAX_DROP_TIME_IF_KEPT: Duration = Duration::from_secs(15);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
 /// A run of page reads has ended once none has come for this long.
@@ -81,6 +84,8 @@ pub(crate) struct Pages {
     unowned_until: Moment,
     /// The calls in progress that change the file's size.
     truncates: u32,
+    /// The thread of a truncate that does not need the lease to go back. Recalls wait for the drop, and so for the truncate.
+    pub kept_by: Option<ThreadId>,
 }
 
 impl Pages {
@@ -169,7 +174,8 @@ impl Client {
         if !inode.state.lock().covers_pages() {
             self.core.own_for_write_backs(&inode);
         }
-        inode.state.lock().pages.truncates -= 1;
+        let pages = &mut inode.state.lock().pages;
+        (pages.truncates, pages.kept_by) = (pages.truncates - 1, None);
         outcome
     }
 
@@ -297,6 +303,24 @@ impl State {
         }
     }
 
+    pub fn is_drop_held_up_by_truncate(&self) -> bool {
+        self.pages.truncates > 0 && self.writable_opens > 0 && self.invalidator.is_dropping(self.id)
+    }
+
+    /// Does nothing outside [`Client::while_truncating`].
+    pub fn keep_lease_for_truncate(&mut self) {
+        self.pages.kept_by = (self.pages.truncates > 0).then(|| std::thread::current().id());
+    }
+
+    /// How long this thread waits for a drop that writes nothing back.
+    fn max_drop_time(&self) -> Duration {
+        match self.pages.kept_by {
+            _ if !self.is_drop_held_up_by_truncate() => MAX_DROP_TIME,
+            Some(thread) if thread != std::thread::current().id() => MAX_DROP_TIME_IF_KEPT,
+            _ => MAX_DROP_TIME_IN_TRUNCATE,
+        }
+    }
+
     fn admits_page_reads(&self) -> bool {
         self.pages.is_admitting && self.covers_pages() && !self.is_mode_ending()
     }
@@ -397,21 +421,23 @@ impl Core {
 
     fn drop_pages_in_time(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
         let (invalidator, mut began) = (&self.inodes.invalidator, Moment::now());
-        let mut write_backs = state.write_backs.latest();
+        let progress = |state: &State| (state.write_backs.latest(), state.max_drop_time());
+        let mut reached = progress(state);
         state.drop_pages(false);
         inode.changed.notify_all();
         while invalidator.is_dropping(inode.id) || state.pages.is_admitting {
-            if std::mem::replace(&mut write_backs, state.write_backs.latest()) != write_backs {
+            if std::mem::replace(&mut reached, progress(state)) != reached {
                 began = Moment::now();
             }
-            let may_be_held_up = state.pages.truncates > 0 && state.writable_opens > 0;
-            if Moment::now() - began > if may_be_held_up { MAX_DROP_TIME_IN_TRUNCATE } else { MAX_DROP_TIME }
-            {
-                tracing::debug!(inode = %inode.id, "a lease goes back before the kernel has dropped its pages");
-                Guard::unlocked(state, || {
-                    invalidator.go_around.get().inspect(|go_around| go_around(inode.id))
-                });
-                break;
+            if Moment::now() - began > reached.1 {
+                // An owner's truncate gets the file back before any other host can write.
+                if state.owner.is_none() || state.pages.kept_by != Some(std::thread::current().id()) {
+                    Guard::unlocked(state, || invalidator.go_around(inode.id));
+                }
+                if state.max_drop_time() <= reached.1 {
+                    tracing::debug!(inode = %inode.id, "a lease goes back before the kernel has dropped its pages");
+                    break;
+                }
             }
             Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
         }

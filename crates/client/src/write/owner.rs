@@ -321,6 +321,7 @@ impl Core {
             // The caller has just found no bits to clear, since `permissions` is `None`.
             clear_set_id: _,
             if_owned_by: None,
+            then_own: _,
         } = changes
         else {
             return Ok(false);

@@ -413,8 +413,14 @@ impl Volume {
             (Operation::Remove { parent, renew_parent: true, .. }, _) => {
                 Ok(self.acquire(waiter.context(), *parent, Want::Name).map_or(Reply::Done, reply))
             }
-            (Operation::SetAttributes { inode, .. }, _) => {
-                self.acquire(waiter.context(), *inode, Want::Status).map(reply)
+            (Operation::SetAttributes { inode, changes }, _) => {
+                let want = if changes.then_own { Want::WriteBack } else { Want::Status };
+                match self.acquire(waiter.context(), *inode, want) {
+                    // The change has been made, so the call must not fail for want of ownership.
+                    Err(AttemptError::Fail(_)) => self.acquire(waiter.context(), *inode, Want::Status),
+                    outcome => outcome,
+                }
+                .map(reply)
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
                 // A writer that was fenced since must not learn of chunks on chains that have no fence.

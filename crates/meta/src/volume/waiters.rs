@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Operation, Serial, Want};
+use catena_wire::meta::{Operation, Serial, Unsynced, Want};
 
 use super::AttemptError;
 use super::grants::CallContext;
@@ -36,7 +36,11 @@ impl Waiter {
 
     /// Such a call goes ahead of all others.
     fn is_for_stores(&self) -> bool {
-        matches!(self.operation, Operation::Acquire { want: Want::WriteBack, .. })
+        match self.operation {
+            Operation::Acquire { want, .. } => want == Want::WriteBack,
+            Operation::SetAttributes { changes, .. } => changes.then_own,
+            _ => false,
+        }
     }
 
     /// The lock that a process waits for.
@@ -59,6 +63,7 @@ impl Waiter {
         );
         let unsynced = match self.operation {
             Operation::Acquire { unsynced, .. } => unsynced,
+            Operation::SetAttributes { .. } => Unsynced::Nothing,
             _ => Default::default(),
         };
         CallContext { client: self.client, arrived: self.arrived, reads_only, unsynced }
@@ -110,7 +115,8 @@ impl Waiters {
 
     /// The clients that wait to write back their stores to the file.
     pub fn with_stores(&self, inode: InodeId) -> BTreeSet<ClientId> {
-        self.on(inode).into_iter().flatten().take_while(|it| it.is_for_stores()).map(|it| it.client).collect()
+        let first = self.on(inode).into_iter().flatten().take_while(|it| it.is_for_stores());
+        first.filter(|it| matches!(it.operation, Operation::Acquire { .. })).map(|it| it.client).collect()
     }
 
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].

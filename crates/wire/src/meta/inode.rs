@@ -205,6 +205,10 @@ pub struct AttributeChanges {
     /// The owners for which the host has checked the caller's permission. If the inode has others, nothing changes, and
     /// the answer is [`Error::OwnersChanged`](super::Error::OwnersChanged).
     pub if_owned_by: Option<Owners>,
+    /// The caller has pages of the file that it cannot drop before this call returns. So the call goes ahead of the
+    /// others that wait, and its reply grants ownership, as for [`Want::WriteBack`](super::Want::WriteBack).
+    #[serde(default)]
+    pub then_own: bool,
 }
 
 /// The user and the group that own an inode.

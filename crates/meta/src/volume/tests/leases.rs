@@ -368,3 +368,19 @@ fn a_sweep_brings_every_entry_once_and_gives_way_to_a_walk_in_order() {
     assert_eq!(swept, files);
     assert_eq!(walk("2", next, Some(0)), (files[3..].to_vec(), 0, None));
 }
+
+#[test]
+fn a_truncate_under_undropped_pages_gets_the_file_ahead_of_the_writer_that_recalled_it() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    let inode = owned.inode;
+    rig.peer(A).behaviour = Behaviour::Manual;
+    let write = rig.send(B, acquire(inode, Want::Own));
+    let [recall] = rig.notices(A)[..] else { panic!("the owner is not recalled once") };
+    rig.call(A, commit(&owned, CHUNK, AfterCommit::Cache)).unwrap();
+    let changes = AttributeChanges { size: Some(0), then_own: true, ..AttributeChanges::default() };
+    let truncate = rig.send(A, Operation::SetAttributes { inode, changes });
+    rig.answer_notice(A, recall);
+    assert!(matches!(mode(&info(rig.answer(truncate).unwrap())), LeaseMode::Owned(_)));
+    assert!(rig.answer(write).is_none());
+}
