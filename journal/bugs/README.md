@@ -167,6 +167,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
+| [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |

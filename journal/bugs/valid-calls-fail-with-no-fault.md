@@ -19,6 +19,10 @@ the error numbers that restart a system call. The `ESTALE` remains because the k
 A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size could be let through. It is refused on purpose: the only evidence would be the mount's record of the kernel's sizes, and
 [an error in that record](../ambiguous-writes.md) would then make an ordinary append overwrite data, where now it fails.
 
-**Test.** `test_a_hidden_callers_valid_call_succeeds` and
+[Following a file's size](../followed-sizes.md) has made the `EINTR` more common. Each end of another host's write becomes a remembered size, so a hidden or asynchronous write that starts there is refused once
+if the file has grown further. Not following on a host that also writes would bring back [a false end of file](false-end-of-file-at-the-remembered-size.md), which is worse than an error.
+An old size could be forgotten if it were raised under the kernel's inode lock, but no notification takes that lock without also dropping the file's name.
+
+**Test.** `test_hosts_that_follow_a_file_can_write_its_slices_in_any_order`, `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because
 it needs two renames inside one call.

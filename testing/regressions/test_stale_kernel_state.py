@@ -280,6 +280,38 @@ def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab,
     expect(found == b"b" * PAGE, f"the second page reads as {summary(found)}")
 
 
+@known_issue("valid-calls-fail-with-no-fault")
+@pytest.mark.parametrize("caller", ["hidden", "asynchronous"])
+def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller):
+    def write(descriptor, data, offset):
+        if caller == "hidden":
+            return checked(libc.pwrite(descriptor, data, len(data), offset))
+        return AsyncIo.write(descriptor, data, offset).wait()
+
+    lab.up(mounts=3, hidden_callers=caller == "hidden")
+    write_file(lab.path(0, "file"), b"header")
+    descriptors = [os.open(path, os.O_RDWR) for path in lab.paths("file")]
+    assert [os.pread(descriptor, 6, 0) for descriptor in descriptors] == [b"header"] * 3
+    outcomes = [attempt(write, descriptors[host], b"x" * 1000, 6 + 1000 * host) for host in (0, 2, 1)]
+    expect(outcomes == [1000] * 3, f"the writes give {outcomes}")
+
+
+def test_a_file_can_be_extended_while_another_host_keeps_sending_it(lab):
+    def keep_sending():
+        source, target = os.open(lab.path(0, "file"), os.O_RDONLY), os.memfd_create("copy")
+        while True:
+            os.lseek(target, 0, os.SEEK_SET)
+            os.sendfile(target, source, 0, MIB)
+
+    lab.up()
+    write_file(lab.path(1, "file"), bytes(MIB))
+    senders = [in_process(keep_sending) for _ in range(2)]
+    writer = os.open(lab.path(1, "file"), os.O_WRONLY)
+    outcome = attempt(lambda: sum(os.pwrite(writer, b"x", MIB + 2 * n) for n in range(40)), seconds=40)
+    assert not any(sender.has_ended() for sender in senders)
+    expect(outcome == 40, f"40 writes give {outcome}")
+
+
 def test_hosts_that_follow_a_file_can_all_resize_it_at_once(lab):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"x")

@@ -222,6 +222,10 @@ fn range_of(offset: u64, length: u64) -> Result<Range<u64>> {
     Ok(offset..end)
 }
 
+/// After this many recalls a write asks for ownership. A host that keeps reading pages recalls each shared lease before
+/// the write has reached meta.
+const MAX_RECALLS: u32 = 3;
+
 /// One write, and what its attempts so far have learned or taken.
 struct Write<'caller> {
     file: &'caller OpenFile,
@@ -235,6 +239,8 @@ struct Write<'caller> {
     lease_requests: Option<LeaseRequests>,
     /// Meta has told the owner that this write must be durable when it returns.
     must_commit: bool,
+    /// How many attempts under a shared lease meta has refused because that lease was recalled.
+    recalls: u32,
 }
 
 impl Write<'_> {
@@ -291,6 +297,7 @@ impl Core {
             progress,
             lease_requests: None,
             must_commit: false,
+            recalls: 0,
         };
         let is_part = state.long_appends.is_through(file.handle);
         if is_part {
@@ -420,7 +427,13 @@ impl Core {
         };
         match outcome {
             Err(error) if error.is(meta::Error::NeedsOwnership) => write.want = Want::Own,
-            Err(error) if error.is(meta::Error::Recalled) => self.leave_sharing(inode, state)?,
+            Err(error) if error.is(meta::Error::Recalled) => {
+                write.recalls += 1;
+                if write.recalls == MAX_RECALLS {
+                    write.want = Want::Own;
+                }
+                self.leave_sharing(inode, state)?
+            }
             outcome => return outcome,
         }
         Ok(None)
