@@ -51,7 +51,6 @@ def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy(lab):
     expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
 
 
-@known_issue("dead-writers-file-waits-for-every-chain")
 def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy_that_has_restarted(lab):
     lab.up()
     write_file(lab.path(0, "closed"), b"synced")
@@ -62,6 +61,20 @@ def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy_that_has_restarte
     assert in_thread(read_file, lab.path(1, "closed")).result() == b"synced"
     found = read.outcome(35)
     expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
+
+
+@known_issue("dead-writers-file-waits-for-every-chain")
+def test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_down(lab):
+    lab.up(servers=5)
+    write_file(lab.path(0, "file"), b"synced" + os.urandom(8 * CHUNK))
+    first = set(lab.members("file"))
+    others = (lab.members("file", index * CHUNK) for index in range(8, 0, -1))
+    other = next(members for members in others if set(members) != first)
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_APPEND)
+    os.write(descriptor, b", and more")
+    lab.kill("mount-0", *other)
+    found = attempt(read_file, lab.path(1, "file"), 0, 6, seconds=35)
+    expect(found == b"synced", f"the read gives {found!r}")
 
 
 def test_the_wait_for_a_dead_host_ends_although_meta_keeps_restarting(lab):

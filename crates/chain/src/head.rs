@@ -77,7 +77,9 @@ impl Replica {
             return Err(Refusal::Invalid);
         }
         let is_short = self.chain.members.len() < usize::from(self.chain.min_copies);
-        if is_short && write.operation != Operation::Fence || !self.chain.unreconciled.is_empty() {
+        let is_fence = write.operation == Operation::Fence;
+        if is_short && !is_fence || !self.chain.unreconciled.is_empty() {
+            self.per_version.blocked_by_heirs |= is_fence && self.chain.members.len() == 1;
             return Err(Refusal::TooFewCopies);
         }
         if self.is_frozen() {

@@ -345,7 +345,8 @@ pub enum Note {
     CaughtUp,
     /// An unreconciled replica has finished its live pass, and has versions that the members lack. It should take over.
     Ahead,
-    /// The only member must commit something to make progress, and asks that the chain's heirs be dropped.
+    /// The only member must commit something to make progress, and asks that the chain's heirs be dropped. For a fence, it
+    /// also asks that of the unreconciled replicas.
     BlockedByHeirs,
     /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.
     /// It must leave, and may join again. An unreconciled replica that has no room also notes `CaughtUp` if it has

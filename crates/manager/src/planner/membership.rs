@@ -91,9 +91,33 @@ impl Planner {
             && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
             && !self.is_stuck(member.target)
         {
+            if chain.heirs.is_empty() {
+                self.release_for_fence(chain);
+            }
             drop_heirs(chain);
         }
         Outcome { waiting, changed: (&chain.members, &chain.heirs) != (&before.0, &before.1) }
+    }
+
+    /// Lets the only member take a fence, by ending the wait for the unreconciled replicas. They become former holders, as
+    /// heirs do, and also absentees, so that the fence hides nothing from the check at their return.
+    fn release_for_fence(&self, chain: &mut ChainRecord) {
+        if self.has_proven_successor(chain)
+            && chain.joiner.is_none()
+            && !chain.withholds_reads
+            && !chain.unreconciled.is_empty()
+            && let Some(newest) = self.newest_among_members(chain)
+        {
+            self.record_absentees(chain, newest);
+            for replica in std::mem::take(&mut chain.unreconciled) {
+                chain.add_former_holder(replica.target);
+            }
+        }
+    }
+
+    /// Whether the chain's only member is as good as one that never stopped. One that an operator has trusted is not.
+    fn has_proven_successor(&self, chain: &ChainRecord) -> bool {
+        self.proven_successors.get(&chain.id).is_some_and(|&member| chain.members == [member])
     }
 
     /// Whether the drive has finished none of its I/O for a whole lease. It could commit nothing without its heirs either,
@@ -275,6 +299,13 @@ impl Planner {
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
         if leases_out == 0 {
             let is_suspect = self.is_unproven_under(chain, successor);
+            let was_current =
+                chain.unreconciled.is_empty() && !chain.is_suspect || self.has_proven_successor(chain);
+            if was_current && self.is_proven(chain, successor) {
+                self.proven_successors.insert(chain.id, self.fleet.membership(successor));
+            } else {
+                self.proven_successors.remove(&chain.id);
+            }
             if !chain.is_suspect {
                 // A replica left unreconciled by an earlier outage has missed what the members have committed since.
                 for replica in chain.unreconciled.clone() {

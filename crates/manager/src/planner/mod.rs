@@ -173,6 +173,9 @@ pub struct Planner {
     abandoning: BTreeSet<ChainId>,
     /// Chains on which the operator has run `catena trust`.
     trusting: BTreeMap<ChainId, Trusted>,
+    /// Members that took over in this term with proof that they had lost nothing, so that the chain's unreconciled
+    /// replicas have no acknowledged write that they lack.
+    proven_successors: BTreeMap<ChainId, record::Membership>,
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
     /// The drive that was last allowed to give up its copies, and when.
@@ -245,6 +248,7 @@ impl Planner {
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
             trusting: BTreeMap::new(),
+            proven_successors: BTreeMap::new(),
             resolving: BTreeMap::new(),
             last_reformat: None,
             suspects: Suspects::default(),

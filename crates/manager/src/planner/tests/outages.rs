@@ -95,6 +95,32 @@ fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
     }
 }
 
+#[test]
+fn a_lone_member_that_has_restarted_may_take_a_fence_only_if_it_has_provably_lost_nothing() {
+    for is_proven in [true, false] {
+        let (mut cluster, [head, ..]) = with_members(3);
+        cluster.set(0..3, State::Killed);
+        if !is_proven {
+            reboot(&mut cluster, head);
+            assert_waits(&mut cluster);
+            trust(&mut cluster);
+        }
+        cluster.restart(head);
+        cluster.until(seconds(20), |cluster| {
+            let chain = cluster.chain(CHAIN);
+            chain.members.len() == 1 && !chain.withholds_reads
+        });
+        for _ in 0..4 {
+            cluster.note(head, CHAIN, Note::BlockedByHeirs);
+            cluster.run(ms(300));
+        }
+        assert_eq!(cluster.chain(CHAIN).unreconciled.is_empty(), is_proven);
+        (0..3).for_each(|index| reboot(&mut cluster, index));
+        cluster.until(seconds(20), |cluster| cluster.all_take_writes());
+        assert_eq!(cluster.status().possibly_rolled_back, []);
+    }
+}
+
 fn version(sequence: u64) -> Version {
     Version { chain: ChainVersion(1), sequence }
 }
