@@ -8,13 +8,13 @@
 
 **Fix.** Meta stores a *preallocation* for the holes in the range (`meta/src/volume/preallocations.rs`). It counts against the quota at once, and lets the file grow by that
 much whatever other files take. The call fails with `EDQUOT` or `ENOSPC`, and changes nothing, if the quota lacks room, or if the volume's preallocations together would
-exceed the cluster's free space. Below format level 4, and beyond 16,384 unwritten ranges in a volume, the call is checked but nothing is stored.
+exceed the cluster's free space. A truncate, also to the present size, or a punch gives it back. Below format level 4, and beyond 16,384 unwritten ranges in a volume, the call is checked but nothing is stored.
 
 **Nothing is held back on the drives**, so other files' writes can still fill them. Every write takes fresh space, on a chain that is chosen only then, and a rebuild can need any space that is free.
 The other answers are worse. After `EOPNOTSUPP`, glibc's `posix_fallocate` reads and writes one byte of every block, which can undo another host's write, and musl's and `fallocate -l` fail.
 Writing zeros would double a checkpoint's writes, and the overwrites would still need fresh space. A quota for each volume, with a sum below the cluster's capacity, closes the gap.
 
-**Cost.** One more commit in meta for each call that covers a hole. A refusal comes only after 4 s, because removed files are freed in the background.
+**Cost.** One more commit in meta for each call that covers a hole, and one more call for each punch. A truncate to the present size ends the owner's write lease. A refusal comes only after 4 s, because removed files are freed in the background.
 
 **Test.** The tests of `fallocate` in `testing/regressions/test_posix_gaps.py`, and for what remains
 `test_other_files_cannot_take_the_drive_space_that_fallocate_has_promised`.

@@ -20,7 +20,7 @@ from harness import (
     write_file,
 )
 
-KEEP_SIZE, ZERO_RANGE = 0x01, 0x10
+KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
 
 
 def allocate(descriptor, offset_mib, length_mib, mode=0):
@@ -65,6 +65,22 @@ def test_fallocate_does_not_promise_the_same_space_twice(lab, limit):
     expect(outcomes == [0, 0, refusal], f"calls for three quarters of the room give {outcomes}")
     os.ftruncate(first, MIB)
     expect(allocate(second, 0, mib) == 0, "a truncate does not give the space back")
+
+
+@pytest.mark.parametrize("call", ["truncate", "punch"])
+def test_space_that_fallocate_set_aside_past_the_end_can_be_given_back(lab, call):
+    lab.up(mounts=1)
+    lab.admin("quota", "--bytes", "40M")
+    descriptor = os.open(lab.path(0, "log"), os.O_WRONLY | os.O_CREAT)
+    assert allocate(descriptor, 0, 32, KEEP_SIZE) == 0
+    os.write(descriptor, bytes(MIB))
+    if call == "truncate":
+        os.ftruncate(descriptor, MIB)
+    else:
+        assert allocate(descriptor, 1, 31, PUNCH_HOLE | KEEP_SIZE) == 0
+    os.close(descriptor)
+    outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
+    expect(outcome == 0, f"beside a file of 1 MiB, reserving 32 of 40 MiB gives {outcome!r}")
 
 
 def fill(path):

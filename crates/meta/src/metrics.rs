@@ -76,6 +76,7 @@ impl Metrics {
             | Propose { .. }
             | RequestQuota { .. }
             | Preallocate { .. }
+            | Deallocate { .. }
             | Reserve { .. }
             | FinishWrite { .. }
             | Sync { .. }

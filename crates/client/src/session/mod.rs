@@ -352,6 +352,7 @@ fn may_interrupt(operation: &Operation) -> bool {
                 | OrderDirectAppend { .. }
                 | SetAttributes { .. }
                 | Preallocate { .. }
+                | Deallocate { .. }
                 | Rename { .. }
                 | Link { .. }
                 | ClearDroppedWrites { .. }

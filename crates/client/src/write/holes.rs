@@ -38,7 +38,9 @@ impl Client {
         }
         self.change(handle, |file| {
             let range = range_of(offset, length)?;
-            if !mode.contains(FallocateFlags::PUNCH_HOLE) {
+            if mode.contains(FallocateFlags::PUNCH_HOLE) {
+                self.core.deallocate(&file.inode, &range)?;
+            } else {
                 self.core.preallocate(&file.inode, &range)?;
             }
             if !mode.contains(KEEP_SIZE) {
@@ -85,6 +87,14 @@ impl Core {
             self.sync(inode, &mut inode.state.lock())?;
             interrupt::check()?;
             std::thread::sleep(SPACE_POLL_INTERVAL);
+        }
+    }
+
+    /// Has meta give back the space that it has set aside in `range`.
+    fn deallocate(&self, inode: &Inode, range: &Range<u64>) -> Result<()> {
+        match inode.session.call(Operation::Deallocate { inode: inode.id, bytes: range.clone() }) {
+            Err(error) if !error.is_unsupported() => Err(error.for_open_file()),
+            _ => Ok(()),
         }
     }
 

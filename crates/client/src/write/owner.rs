@@ -327,7 +327,8 @@ impl Core {
             return Ok(false);
         };
         let is_owner = state.owner.is_some() && !state.is_mode_ending() && inode.session.is_valid();
-        if !is_owner || size > catena_types::MAX_FILE_BYTES || (size < state.attributes.size && !only_grow) {
+        // A truncate to the present size gives back what `fallocate` has set aside beyond it, which only meta knows.
+        if !is_owner || size > catena_types::MAX_FILE_BYTES || (size <= state.attributes.size && !only_grow) {
             return Ok(false);
         }
         // Only meta can clear the dropped writes of a file that is emptied.

@@ -57,7 +57,7 @@ impl Volume {
                 (size <= self.tree.inodes[&inode].record.size, self.quota_ledger.preallocated_to(inode));
             self.resize(inode, size)?;
             if is_cut {
-                self.cut_preallocation(inode, size, preallocated);
+                self.reduce_preallocation(inode, &(size..u64::MAX), size, preallocated);
             }
         }
         let wall = self.now.wall;

@@ -379,6 +379,10 @@ impl Volume {
             Operation::Preallocate { inode, bytes, cluster_free_bytes } => {
                 self.preallocate(*inode, bytes, *cluster_free_bytes).map(done)
             }
+            Operation::Deallocate { inode, .. } if !self.tree.preallocations.contains_key(inode) => {
+                return Ok(Reply::Done);
+            }
+            Operation::Deallocate { inode, bytes } => self.deallocate(*inode, bytes).map(done),
             Operation::Lock { inode, lock, wait, .. } => self.lock(waiter, *inode, *lock, *wait).map(done),
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.

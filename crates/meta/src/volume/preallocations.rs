@@ -13,6 +13,7 @@ use catena_wire::meta::Error;
 use super::{Attempt, Volume, indexes};
 use crate::tree::{Change, Inode, Preallocation};
 
+const CHUNK: u64 = CHUNK_BYTES as u64;
 /// In one volume. A further call is checked for room, but sets nothing aside.
 const MAX_RANGES: usize = 16_384;
 
@@ -26,6 +27,19 @@ impl Preallocation {
         }
         self.chunks.insert(touching.start, (start, end));
         self.end = self.end.max(bytes.end);
+    }
+
+    /// Removes the chunks of which no byte outside `bytes` was asked for.
+    fn remove(&mut self, bytes: &Range<u64>) {
+        let first = bytes.start.div_ceil(CHUNK);
+        let last = if bytes.end >= self.end { u64::MAX } else { bytes.end / CHUNK };
+        if first < last {
+            let sides = |&(start, end): &(u64, u64)| [(start, end.min(first)), (start.max(last), end)];
+            self.chunks = self.chunks.iter().flat_map(sides).filter(|(start, end)| start < end).collect();
+        }
+        if bytes.end >= self.end {
+            self.end = self.end.min(bytes.start);
+        }
     }
 
     /// The allocated size of the file, at this `size`, once the ranges have no holes.
@@ -60,24 +74,44 @@ impl Volume {
         if ledger.preallocated_bytes().saturating_add(more) > cluster_free_bytes {
             return Err(Error::NoSpace.into());
         }
-        let others = self.tree.preallocations.iter().filter(|&(&other, _)| other != inode);
-        let ranges = others.map(|(_, it)| it.chunks.len()).sum::<usize>() + preallocation.chunks.len();
-        if self.tree.format_level.allows(Feature::Preallocations) && ranges <= MAX_RANGES {
+        if self.tree.format_level.allows(Feature::Preallocations) && self.has_room_for(inode, &preallocation)
+        {
             self.set_preallocation(inode, preallocation);
         }
         Ok(())
     }
 
-    /// Gives up what lies past `size`, to which the file is being cut. It had `earlier` bytes set aside.
-    pub(super) fn cut_preallocation(&mut self, inode: InodeId, size: u64, earlier: u64) {
+    fn has_room_for(&self, inode: InodeId, preallocation: &Preallocation) -> bool {
+        let others = self.tree.preallocations.iter().filter(|&(&other, _)| other != inode);
+        others.map(|(_, it)| it.chunks.len()).sum::<usize>() + preallocation.chunks.len() <= MAX_RANGES
+    }
+
+    pub(super) fn deallocate(&mut self, inode: InodeId, bytes: &Range<u64>) -> Attempt {
+        let size = self.tree.file(inode)?.record.size;
+        // An owner may have been told that it can use all of it.
+        if self.tree.writers_of(inode).next().is_some() {
+            self.quota_ledger.set_grant(inode, self.quota_ledger.granted_to(inode));
+        }
+        self.reduce_preallocation(inode, bytes, size, self.quota_ledger.preallocated_to(inode));
+        Ok(())
+    }
+
+    /// Gives up what lies in `bytes`. The file will have this `size`, and had `earlier` bytes set aside.
+    pub(super) fn reduce_preallocation(
+        &mut self,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        size: u64,
+        earlier: u64,
+    ) {
         let Some(mut preallocation) = self.tree.preallocations.get(&inode).cloned() else { return };
-        let (file, last) = (&self.tree.inodes[&inode], size.div_ceil(CHUNK_BYTES.into()));
-        preallocation.chunks.retain(|&(start, _)| start < last);
-        preallocation.chunks.iter_mut().for_each(|(_, end)| *end = last.min(*end));
-        preallocation.end = preallocation.end.min(size);
+        preallocation.remove(bytes);
+        let file = &self.tree.inodes[&inode];
         let most = file.allocated_bytes_with(0, size).saturating_add(earlier);
         preallocation.allocated_bytes = preallocation.filled_bytes(file, size).min(most);
-        self.set_preallocation(inode, preallocation);
+        if self.has_room_for(inode, &preallocation) {
+            self.set_preallocation(inode, preallocation);
+        }
     }
 
     /// The file's owner has used this much of its quota grant for copies of frozen chunks.

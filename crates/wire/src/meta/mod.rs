@@ -786,6 +786,14 @@ pub enum Operation {
         /// The cluster's free space. The answer is [`Error::NoSpace`] if the volume would set aside more.
         cluster_free_bytes: u64,
     },
+    /// Gives back what [`Self::Preallocate`] has set aside in a range that is about to be punched.
+    Deallocate {
+        /// The inode that the operation applies to.
+        inode: InodeId,
+        /// The range, which may lie past the end.
+        #[serde(with = "catena_types::as_pair")]
+        bytes: Range<u64>,
+    },
 }
 
 impl Operation {

@@ -217,6 +217,11 @@ fn a_preallocation_counts_each_hole_once_until_its_file_is_cut_or_deleted() {
     }
     assert_eq!(chunks_after(truncate(inode, 20 * CHUNK)), 10);
     assert_eq!(chunks_after(truncate(inode, 7 * CHUNK)), 7);
+    for (bytes, expected) in
+        [(3 * CHUNK + 1..5 * CHUNK + 1, 6), (CHUNK..3 * CHUNK, 5), (6 * CHUNK..u64::MAX, 4)]
+    {
+        assert_eq!(chunks_after(Operation::Deallocate { inode, bytes }), expected);
+    }
     rig.call(A, unlink("file")).unwrap();
     rig.pass(Duration::from_secs(5));
     assert_eq!(rig.volume.usage().bytes, 0);
