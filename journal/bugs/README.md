@@ -159,6 +159,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |
 | [A drive that hung while it was opened stopped its server's heartbeat](hung-drive-stopped-its-servers-heartbeat.md) | hang or crash |
 | [A chain's only member lost its heirs although its drive hung](hung-member-lost-its-heirs.md) | hang or crash |
+| [Killing a mount while it followed a directory's move hung its callers](killed-mount-hangs-while-it-follows-a-move.md) | hang or crash |
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
@@ -187,6 +188,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |
 | [While 512 of a host's calls waited, its `stat` of other files hung](stat-hangs-behind-a-hosts-waiting-calls.md) | hang or crash |
+| [Stopping a detached mount unmounted the next one on its directory](stopping-a-detached-mount-unmounts-the-next.md) | hang or crash |
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |

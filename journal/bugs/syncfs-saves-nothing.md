@@ -15,14 +15,14 @@ Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a p
 |---|---|
 | The supervisor, when it unmounted while nobody served | It keeps a descriptor of the mount until it exits |
 | A mount's process that was killed as the last in its mount namespace | Each process keeps a descriptor of the namespace, queued on a socket so that it is closed after a `/dev/fuse` that is on its way to a new supervisor |
-| `umount`, while a restarted serving process waited for the cluster | The supervisor keeps a detached copy of the mount until that process serves |
+| `umount`, or the last user of a detached mount, while the serving process was frozen or its successor waited for the cluster | The supervisor sees that the kernel no longer has the root, and answers within 0.2 s |
 
 **Still open** before Linux 6.18, without root, and without a loop device, as in most containers. The mount then logs a warning. Only giving up write-behind would help there.
-It also stays open on a mount that has been rolled back to the previous release, until it is unmounted: that release answers `ENOSYS`, and the kernel then never sends the request again, not even after the next upgrade. Nothing warns of that.
+It also stays open on a mount that was started by the previous release or rolled back to it, until it is unmounted: that release answers `ENOSYS`, and the kernel then never sends the request again, not even after the next upgrade. Nothing warns of that.
 A page that the mount kept dirty would tell it of a `syncfs`, but the call does not wait for that page: `sync_inodes_sb` returns at once for a file system with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets.
 `FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 
-**Cost.** Each mount uses a loop device, and has that device's number, so its directory in `/sys/fs/fuse/connections` is `major << 20 | minor` and not the minor number alone. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits for one that is frozen, unless it has `-f`.
+**Cost.** Each mount uses a loop device, and has that device's number, so its directory in `/sys/fs/fuse/connections` is `major << 20 | minor` and not the minor number alone. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits if both processes are frozen, unless it has `-f`.
 The previous release's `catena remount` does not find such a mount, so [roll it back first](../../docs/install.md#installing-another-release).
 
-**Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` is expected to fail. The five tests after it cover the fix.
+**Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` is expected to fail. The tests after it cover the fix.

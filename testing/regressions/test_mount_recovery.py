@@ -1,5 +1,8 @@
 """What survives the death of one of a mount's two processes."""
 
+import contextlib
+import functools
+import itertools
 import os
 import re
 import resource
@@ -178,6 +181,82 @@ def test_a_new_supervisor_tells_systemd_that_it_is_the_main_process(lab):
         eventually(lambda: isinstance(attempt(os.listdir, point), OSError) or not point.is_mount()),
         "it serves on",
     )
+
+
+def start_mount(lab, point):
+    """Returns the supervisor, and the serving process's ID."""
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    flags = ["--cache-mib=64", "--pid-file", pid_file := lab.scratch / "pid"]
+    mount = lab.spawn(lab.binary, "mount", *cluster, *flags, point)
+    wait_until(lambda: "mounted on" in mount.output(), "the mount starts")
+    return mount, int(pid_file.read_text())
+
+
+def test_a_request_to_stop_outlives_the_supervisor(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, serving = start_mount(lab, point)
+    mount.kill(signal.SIGSTOP)
+    os.kill(serving, signal.SIGTERM)
+    assert not mount.has_ended(0.5)
+    mount.kill(signal.SIGKILL)
+    expect(eventually(lambda: "unmounted" in mount.output()), "the mount does not stop")
+
+
+def test_stopping_a_detached_mount_spares_the_next_on_its_directory(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    old, _ = start_mount(lab, point)
+    os.open(point, os.O_PATH)
+    lab.run("umount", "--lazy", point)
+    start_mount(lab, point)
+    old.kill(signal.SIGTERM)
+    assert old.has_ended(30)
+    expect(point.is_mount(), "the new mount is gone")
+
+
+def test_killing_both_processes_ends_a_mount_that_is_following_a_move(lab):
+    lab.up(mounts=1)
+    for name in ("x/job", "y"):
+        lab.path(0, name).mkdir(parents=True)
+    (point := lab.scratch / "point").mkdir()
+
+    def move_back_and_forth():
+        for old, new in itertools.cycle(["xy", "yx"]):
+            os.rename(lab.path(0, f"{old}/job"), lab.path(0, f"{new}/job"))
+
+    def use(directory):
+        while True:
+            os.stat(".", dir_fd=directory)
+
+    def is_waiting_for_itself(serving):
+        """Leaves the process stopped if it is."""
+        os.kill(serving, signal.SIGSTOP)
+        time.sleep(0.01)
+        for thread in Path(f"/proc/{serving}/task").iterdir():
+            with contextlib.suppress(OSError):
+                if (thread / "wchan").read_text() == "request_wait_answer":
+                    return True
+        os.kill(serving, signal.SIGCONT)
+        return False
+
+    in_thread(move_back_and_forth)
+    # The request may not have been received yet, and then it does no harm.
+    for _ in range(8):
+        mount, serving = start_mount(lab, point)
+        job = wait_until(
+            lambda: isinstance(it := attempt(os.open, point / "x/job", os.O_PATH), int) and it, "it opens"
+        )
+        user = in_thread(use, job)
+        eventually(functools.partial(is_waiting_for_itself, serving), 2)
+        for number, pid in [
+            (signal.SIGSTOP, serving),
+            (signal.SIGKILL, mount.pid),
+            (signal.SIGKILL, serving),
+        ]:
+            os.kill(pid, number)
+        expect(isinstance(user.outcome(20), OSError), "a call on the dead mount hangs")
+        os.close(job)
 
 
 def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):

@@ -31,7 +31,7 @@ from harness import (
 )
 
 PUNCH_HOLE, KEEP_SIZE = 2, 1
-MS_BIND = 4096
+MS_BIND, MNT_DETACH = 4096, 2
 
 
 def take_turns(descriptors):
@@ -149,6 +149,25 @@ def test_a_mount_for_syncfs_is_unmounted_although_nobody_serves_it(lab):
     expect(unmounted == 0, f"umount gives {unmounted}")
     lab.do("heal", "mount-0")
     expect(select.select([supervisor], [], [], 30)[0], "the supervisor does not exit")
+
+
+def test_a_mount_for_syncfs_is_unmounted_although_its_serving_process_is_frozen(lab):
+    up_with_syncfs(lab)
+    supervisor = os.pidfd_open(lab.supervisor("mount-0"))
+    lab.signal(signal.SIGSTOP, "mount-0")
+    unmounted = attempt(libc.umount2, bytes(lab.path(0)), MNT_DETACH)
+    expect(unmounted == 0, f"umount -l gives {unmounted}")
+    lab.signal(signal.SIGCONT, "mount-0")
+    expect(select.select([supervisor], [], [], 30)[0], "the supervisor does not exit")
+
+
+def test_a_detached_mount_for_syncfs_is_let_go_although_nobody_serves_it(lab):
+    up_with_syncfs(lab)
+    reference = os.open(lab.path(0), os.O_PATH)
+    checked(libc.umount2(bytes(lab.path(0)), MNT_DETACH))
+    lab.do("cut", "mount-0")
+    lab.signal(signal.SIGKILL, "mount-0")
+    expect(attempt(os.close, reference) is None, "the mount's last user hangs")
 
 
 def test_a_mount_for_syncfs_can_be_killed_as_the_last_in_its_namespace(lab):

@@ -5,6 +5,7 @@
 
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,8 @@ struct Supervisor {
     channel: Channel,
     on_death: Mutex<OnDeath>,
     was_replaced: Condvar,
+    /// A supervisor may die before it has acted on that, so each new one is told again.
+    was_asked_to_stop: AtomicBool,
 }
 
 /// What this process does if the supervisor dies.
@@ -48,7 +51,12 @@ impl Link {
         // The kernel has named this process after the descriptor from which it was started.
         rustix::thread::set_name(c"catena")?;
         let (channel, on_death) = (Channel::on_standard_input()?, Mutex::new(OnDeath::Exit));
-        let supervisor = Arc::new(Supervisor { channel, on_death, was_replaced: Condvar::new() });
+        let supervisor = Arc::new(Supervisor {
+            channel,
+            on_death,
+            was_replaced: Condvar::new(),
+            was_asked_to_stop: false.into(),
+        });
         let (sender, events) = sync_channel(1);
         forward_orders(supervisor.clone(), sender.clone())?;
         forward_signals(supervisor.clone())?;
@@ -113,6 +121,9 @@ impl Supervisor {
         if let Err(error) = succession.start_supervisor(descriptors, &self.channel) {
             tracing::error!("cannot start a supervisor: {error:#}");
         }
+        if self.was_asked_to_stop.load(SeqCst) {
+            let _ = self.channel.send(&Report::StopRequested {}, &[]);
+        }
         self.was_replaced.notify_all();
         true
     }
@@ -141,6 +152,7 @@ fn forward_signals(supervisor: Arc<Supervisor>) -> std::io::Result<()> {
     let forward = move || {
         let mut signals = signals.forever();
         signals.next();
+        supervisor.was_asked_to_stop.store(true, SeqCst);
         let _ = supervisor.send(&Report::StopRequested {}, None);
         if let Some(signal) = signals.next() {
             exit_at_once(signal);

@@ -126,8 +126,8 @@ impl Mover {
         Ok((parent, self.listed_name(inode, parent)?))
     }
 
-    /// Opens a directory through the mount point.
-    fn open(&self, mut inode: InodeId) -> Result<OwnedFd> {
+    /// The names that lead from a directory up to the mount's root.
+    fn names_above(&self, mut inode: InodeId) -> Result<Vec<Vec<u8>>> {
         let mut names = Vec::new();
         while inode != self.nodes.inode(ROOT_NODE) {
             if names.len() == MAX_MOVE_DEPTH {
@@ -137,6 +137,11 @@ impl Mover {
             names.push(name);
             inode = parent;
         }
+        Ok(names)
+    }
+
+    /// Opens a directory through the mount point.
+    fn open(&self, names: &[Vec<u8>]) -> Result<OwnedFd> {
         let mount_point = self.mount_point.get().ok_or(Errno::XDEV)?;
         let root = rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         names.iter().rev().try_fold(root, |directory, name| open_child(&directory, name))
@@ -145,18 +150,31 @@ impl Mover {
     /// Fails with `ESTALE` if another attempt may work.
     fn attempt(&self, node: u64) -> Result<()> {
         let Some(parent) = self.new_parent(node)? else { return Ok(()) };
-        let (inode, thread) = (self.nodes.inode(node), rustix::thread::gettid().as_raw_pid() as u32);
         // If the new name has a node of its own by now, processes may be using that. The old node then gets a name that
         // does not exist, which is enough for `..`.
         let is_name_taken = self.nodes.has_other_node_in(node, parent);
         let name = if is_name_taken {
             format!(".catena-moved-{node:x}").into()
         } else {
-            self.listed_name(inode, parent)?
+            self.listed_name(self.nodes.inode(node), parent)?
         };
+        let names = self.names_above(parent)?;
+        without_descriptors(|| self.look_up(node, parent, &names, name, is_name_taken))
+    }
+
+    /// Has the kernel find `node` as `name` in `parent`, which `names` lead to.
+    fn look_up(
+        &self,
+        node: u64,
+        parent: InodeId,
+        names: &[Vec<u8>],
+        name: Vec<u8>,
+        is_name_taken: bool,
+    ) -> Result<()> {
+        let thread = rustix::thread::gettid().as_raw_pid() as u32;
         *self.current.lock() =
             Some(Move { thread, node, parent, name: name.clone(), has_arrived: false, returned_for: None });
-        let moved = self.open(parent).and_then(|directory| open_child(&directory, &name).map(|_| directory));
+        let moved = self.open(names).and_then(|directory| open_child(&directory, &name).map(|_| directory));
         let Move { has_arrived, returned_for, .. } = self.current.lock().take().expect("it was just set");
         let directory =
             moved.map_err(|errno| if errno == Errno::NOENT && has_arrived { Errno::STALE } else { errno })?;
@@ -185,6 +203,21 @@ impl Mover {
         }
         false
     }
+}
+
+/// Runs `work` on a thread that does not share this process's descriptors. A thread that waits for an answer from this
+/// process cannot be killed. If it kept `/dev/fuse` open, killing the mount would hang every call on it for ever.
+fn without_descriptors(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+    let run = || {
+        // SAFETY: only this new thread's copy of the table loses the descriptors, and `work` uses none but those that it
+        // opens itself. Before Linux 5.9 the call just fails.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        work()
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name("move".into()).spawn_scoped(scope, run);
+        thread.map_err(|_| Errno::STALE)?.join().expect("a lookup does not panic")
+    })
 }
 
 fn open_child(directory: &OwnedFd, name: &[u8]) -> Result<OwnedFd> {

@@ -100,6 +100,7 @@ pub const NOTIFY_INVAL_INODE: i32 = 2;
 pub const NOTIFY_INVAL_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
 pub const NOTIFY_RETRIEVE: i32 = 5;
+pub const NOTIFY_RESEND: i32 = 7;
 
 /// Declares structures without padding, and checks each one's size against the kernel's.
 macro_rules! structures {

@@ -2,25 +2,29 @@
 //!
 //! Such a mount names a block device, which the kernel never reads. Its other difference is a danger: whoever drops the
 //! last reference to the mount waits, unkillably, for the answer to a `DESTROY` request. That must never be a process of
-//! the mount itself while it has `/dev/fuse` open, and should be nobody while no process serves.
+//! the mount itself while it has `/dev/fuse` open, and the answer must come even if no process serves.
 
 use std::fs::File;
 use std::io::{Error, IoSlice};
-use std::mem::{ManuallyDrop, MaybeUninit};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{CWD, MemfdFlags, Mode, OFlags, memfd_create};
-use rustix::io::FdFlags;
-use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::io::{Errno, FdFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::{Device, MAX_REQUEST_BYTES, Request};
+use crate::kernel::nodes::ROOT_NODE;
+
 const MIN_KERNEL: (u32, u32) = (6, 18);
+const DESTROY_INTERVAL: Duration = Duration::from_millis(100);
 /// From `linux/loop.h`.
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
@@ -118,21 +122,32 @@ fn hold_namespace() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Keeps anyone else's reference to the mount from being the last, without making the mount busy. Unless it is released, it
-/// lasts until this process exits.
-pub struct Reference(ManuallyDrop<OwnedFd>);
+/// Answers `DESTROY` if no serving process does: it may be frozen, or be waiting for the cluster after a crash.
+pub fn keep_answering_destroy(device: &Arc<Device>) -> std::io::Result<()> {
+    let device = Arc::downgrade(device);
+    let repeat = move || {
+        let mut is_unmounted = false;
+        while let Some(device) = device.upgrade() {
+            if is_unmounted {
+                refuse_requests(&device);
+            }
+            // The kernel stops finding the root just before it sends `DESTROY`. No file is open by then.
+            is_unmounted = !device.has_node(ROOT_NODE);
+            drop(device);
+            std::thread::sleep(DESTROY_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("destroy".into()).spawn(repeat).map(drop)
+}
 
-impl Reference {
-    pub(super) fn to(path: &Path) -> Option<Self> {
-        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-        open_tree(CWD, path, flags).ok().map(ManuallyDrop::new).map(Self)
-    }
-
-    /// Call only while a process serves. This may be the last reference, so another thread waits for the answer.
-    pub fn release(self) {
-        let _ = std::thread::Builder::new()
-            .name("release".into())
-            .spawn(move || drop(ManuallyDrop::into_inner(self.0)));
+fn refuse_requests(device: &Device) {
+    device.resend_requests();
+    while device.is_ready() {
+        let mut buffer = vec![0; MAX_REQUEST_BYTES];
+        let Ok(length) = rustix::io::read(device, &mut buffer[..]) else { return };
+        if let Ok(request) = Request::parse(&buffer[..length]) {
+            device.reply(request.header.unique, Err(Errno::NOTCONN));
+        }
     }
 }
 

@@ -275,6 +275,11 @@ impl Device {
         self.send(0, abi::NOTIFY_RETRIEVE, RetrieveOut { unique, node, offset, size, _pad: 0 }.as_bytes())
     }
 
+    /// Has the kernel queue again all requests that have been received and not answered. That needs Linux 6.9.
+    pub(super) fn resend_requests(&self) {
+        let _ = self.send(0, abi::NOTIFY_RESEND, &[]);
+    }
+
     /// Whether the kernel has the node in its inode cache. Storing no bytes changes nothing.
     pub fn has_node(&self, node: u64) -> bool {
         let nothing = StoreOut { node, offset: 0, size: 0, _pad: 0 };

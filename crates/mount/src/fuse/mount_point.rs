@@ -18,7 +18,7 @@ use rustix::process::{getegid, geteuid};
 use serde::{Deserialize, Serialize};
 
 use super::ReadAheadSetting;
-use super::block_mount::{self, LoopDevice, Reference, hold_until_exit};
+use super::block_mount::{self, LoopDevice, hold_until_exit};
 use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
@@ -33,6 +33,19 @@ pub const FILE_SYSTEM_TYPES: [&str; 2] = [PLAIN_TYPE, BLOCK_TYPE];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeviceNumber(pub u32, pub u32);
 
+impl DeviceNumber {
+    /// Only a mount of the type `fuseblk` has the number of a real device.
+    pub fn is_of_block_mount(self) -> bool {
+        self.0 != 0
+    }
+
+    /// Sends no request to the mount.
+    fn at(path: &Path) -> std::io::Result<Self> {
+        let root = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        Ok(Self(root.stx_dev_major, root.stx_dev_minor))
+    }
+}
+
 /// A directory that is fit to mount on.
 pub struct MountPoint {
     path: PathBuf,
@@ -42,7 +55,11 @@ pub struct MountPoint {
 }
 
 /// Unmounts when dropped.
-pub struct Mounted(Option<PathBuf>);
+pub struct Mounted {
+    path: Option<PathBuf>,
+    /// Tells this mount from a later one on the same path.
+    device: Option<DeviceNumber>,
+}
 
 impl MountPoint {
     /// Finds what would stop a mount before anyone waits for the cluster, and clears away a dead one.
@@ -75,7 +92,7 @@ impl MountPoint {
             Err(error) => Err(error.into()),
         };
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
-        let mounted = Mounted(Some(self.path));
+        let mounted = Mounted { device: DeviceNumber::at(&self.path).ok(), path: Some(self.path) };
         let device = Device::negotiate(descriptor, page_limit)?;
         if let Some(Err(error)) = as_block {
             tracing::warn!(
@@ -104,18 +121,16 @@ impl MountPoint {
 
 impl Mounted {
     /// What another process has mounted.
-    pub fn inherit(path: PathBuf) -> Self {
-        Self(Some(path))
+    pub fn inherit(path: PathBuf, device: DeviceNumber) -> Self {
+        Self { path: Some(path), device: Some(device) }
     }
 
     pub fn path(&self) -> &Path {
-        self.0.as_deref().expect("only `forget` removes the path")
+        self.path.as_deref().expect("only `forget` removes the path")
     }
 
-    /// Sends no request to the mount.
     pub fn device_number(&self) -> std::io::Result<DeviceNumber> {
-        let root = statx(CWD, self.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        Ok(DeviceNumber(root.stx_dev_major, root.stx_dev_minor))
+        self.device.map_or_else(|| DeviceNumber::at(self.path()), Ok)
     }
 
     pub fn read_ahead_setting(&self) -> Option<ReadAheadSetting> {
@@ -127,20 +142,18 @@ impl Mounted {
         self.device_number().and_then(ReadAheadSetting::open).inspect_err(complain).ok()
     }
 
-    /// For as long as no process serves, so that no `umount` waits for one. A plain mount needs none.
-    pub fn reference(&self) -> Option<Reference> {
-        self.0.as_deref().filter(|path| is_mounted_as(path, BLOCK_TYPE)).and_then(Reference::to)
-    }
-
     /// Someone else has unmounted it, and another file system may be there by now.
     pub fn forget(mut self) {
-        self.0 = None;
+        self.path = None;
     }
 }
 
 impl Drop for Mounted {
     fn drop(&mut self) {
-        let Some(path) = self.0.as_deref().filter(|path| is_catena(path)) else { return };
+        let Some(path) = self.path.as_deref().filter(|path| is_catena(path)) else { return };
+        if self.device.zip(DeviceNumber::at(path).ok()).is_some_and(|(own, found)| own != found) {
+            return;
+        }
         if is_mounted_as(path, BLOCK_TYPE) {
             // There may be no serving process to answer the kernel.
             let _ = hold_until_exit(path);

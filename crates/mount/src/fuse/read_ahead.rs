@@ -24,9 +24,8 @@ impl AsFd for ReadAheadSetting {
 
 impl ReadAheadSetting {
     /// Fails without root, or if `/sys` is read-only.
-    pub(super) fn open(DeviceNumber(major, minor): DeviceNumber) -> Result<Self> {
-        // Only a mount of the type `fuseblk` has the number of a real device.
-        let suffix = if major == 0 { "" } else { "-fuseblk" };
+    pub(super) fn open(device @ DeviceNumber(major, minor): DeviceNumber) -> Result<Self> {
+        let suffix = if device.is_of_block_mount() { "-fuseblk" } else { "" };
         let path = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
         File::options().read(true).write(true).open(path).map(Self)
     }

@@ -35,7 +35,9 @@ use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::Succession;
 use self::watchdog::Watchdog;
-use crate::fuse::{Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, Reference, slots};
+use crate::fuse::{
+    Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
+};
 
 /// The signals that unmount.
 pub const STOP_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
@@ -77,7 +79,7 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
     let mut process = Process::adopt(program, pidfd, channel, descriptors.metrics_socket);
     (process.proc_id, supervisor.serving) = (proc_id, process.pidfd.clone());
     let mount = Mount {
-        mounted: Some(Mounted::inherit(path_of(state.path))),
+        mounted: Some(Mounted::inherit(path_of(state.path), state.device_number)),
         device,
         device_number: state.device_number,
         read_ahead: descriptors.read_ahead.map(Into::into),
@@ -91,6 +93,11 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
 
 fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mount: Mount) -> Result<()> {
     let path = mount.path().to_owned();
+    if mount.device_number.is_of_block_mount()
+        && let Err(error) = keep_answering_destroy(&mount.device)
+    {
+        tracing::warn!("umount will wait while no process serves, as no thread can be started: {error}");
+    }
     let supervised = supervisor.supervise(&mut process, &mut mount);
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
@@ -322,7 +329,6 @@ impl Supervisor {
         mount.check_can_recover().with_context(|| failure.to_string())?;
         // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
         self.watchdog.take().inspect(Watchdog::drop_pages);
-        let reference = mount.mounted.as_ref().and_then(Mounted::reference);
         while !self.is_stopping {
             let Some(pause) = self.backoff.next_pause(Instant::now()) else {
                 return Err(
@@ -335,7 +341,6 @@ impl Supervisor {
             std::thread::sleep(pause);
             let Err(error) = self.start_again(process, mount) else {
                 tracing::info!("the serving process has been restarted");
-                reference.into_iter().for_each(Reference::release);
                 break;
             };
             process.end();
