@@ -82,8 +82,13 @@ impl Volume {
     fn filter_guest_request(&self, scope: &Scope, request: &mut Request) -> Result<Option<Reply>, Error> {
         let may_read = scope.may_read(self.settings.volume);
         match request {
-            // A successor inherits the wait for its predecessor's claims, and must not prolong that wait.
-            Request::Join(join) if join.predecessors.iter().any(|&client| self.is_late_to_claim(client)) => {
+            // A successor inherits the waits for its predecessor's claims and sizes, and must not prolong them.
+            Request::Join(join)
+                if join
+                    .predecessors
+                    .iter()
+                    .any(|&it| self.is_late_to_claim(it) || self.is_late_to_raise(it)) =>
+            {
                 Err(Error::Busy)
             }
             Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
@@ -157,11 +162,17 @@ impl Volume {
 
     /// Refuses a guest that is late in answering a recall, or in claiming its holds after a failover.
     fn check_not_overdue(&self, client: ClientId) -> Result<(), Error> {
-        let session = self.sessions.get(&client).into_iter();
-        let mut recalls = session.flat_map(|it| it.recalled.values().chain(it.size_notices.values()));
-        let is_late =
-            recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT) || self.is_late_to_claim(client);
+        let mut recalls = self.sessions.get(&client).into_iter().flat_map(|it| it.recalled.values());
+        let is_late = recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
+            || self.is_late_to_raise(client)
+            || self.is_late_to_claim(client);
         if is_late { Err(Error::Busy) } else { Ok(()) }
+    }
+
+    /// Whether the guest is late in saying that it has raised a file's size.
+    fn is_late_to_raise(&self, client: ClientId) -> bool {
+        let mut notices = self.sessions.get(&client).into_iter().flat_map(|it| it.size_notices.values());
+        notices.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
     }
 
     fn is_late_to_claim(&self, client: ClientId) -> bool {

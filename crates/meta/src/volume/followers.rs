@@ -181,8 +181,14 @@ impl Volume {
         let is_awaited = followers.awaited.contains(&predecessor);
         self.add_follower(inode, successor);
         if is_awaited {
+            let told_at =
+                [predecessor, successor].map(|it| self.session(it).size_notices.get(&inode).copied());
             let serial = self.next_serial();
             self.tell_of_size(inode, successor, serial);
+            // A guest must not gain time by succeeding itself.
+            self.session(successor)
+                .size_notices
+                .extend(told_at.into_iter().flatten().min().map(|it| (inode, it)));
         }
     }
 }

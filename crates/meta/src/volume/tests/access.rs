@@ -229,3 +229,38 @@ fn a_guest_cannot_fill_metas_memory_with_the_errors_of_calls_that_it_never_ackno
     }
     assert!(rig.volume.sessions.iter().all(|(_, session)| session.failed.len() < 100));
 }
+
+#[test]
+fn a_guest_cannot_hold_up_a_growing_write_by_succeeding_itself() {
+    let mut rig = Rig::new();
+    let inode = rig.make_owned(B, "file").inode;
+    let Ok(Reply::Joined(Joined { join_serial, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    let (operation, releases) = (Operation::FollowSize { inode }, vec![]);
+    let call = Call {
+        client: A,
+        join_serial,
+        sequence: 1,
+        oldest_in_flight: 0,
+        releases,
+        operation,
+        withdraw: false,
+    };
+    rig.post_as_guest(Request::Call(call));
+    let (announcement, mut guest) = (rig.send(B, Operation::AnnounceSize { inode }), A);
+    let waited = rig.wait_beside(announcement, |rig| {
+        let successor = ClientId(guest.0 + 1000);
+        let answer = rig.post_as_guest(Request::Join(Join {
+            client: successor,
+            floor: None,
+            claims: vec![],
+            appends: vec![],
+            is_last_page: false,
+            predecessors: vec![guest],
+            newest_level: FormatLevel::NEWEST,
+        }));
+        if answer != Some(Err(Error::Busy)) {
+            guest = successor;
+        }
+    });
+    assert_is_one_lease_or_two(waited);
+}

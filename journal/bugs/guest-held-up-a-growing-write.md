@@ -1,0 +1,14 @@
+# A client that may only read could hold up a growing write for ever
+
+**Status:** fixed. **Kind:** security. **Area:** security.
+
+**How it showed.** A guest [followed a file's size](../followed-sizes.md), and never answered meta's notice of a new one. Every second it opened a new session
+that named the last as its predecessor. The write that had extended the file never returned.
+
+**Cause.** A successor inherits the notice. Its five seconds for an answer began again, and so did its session's lease.
+
+**Fix.** The successor keeps the time of the first notice, and a guest cannot succeed a session whose answer is overdue.
+
+**Cost.** If a read-only mount's process is replaced more than five seconds after it left such a notice unanswered, the new one waits until the old session has expired.
+
+**Test.** `a_guest_cannot_hold_up_a_growing_write_by_succeeding_itself` in `crates/meta/src/volume/tests/access.rs`.
