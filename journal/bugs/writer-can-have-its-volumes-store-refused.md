@@ -12,7 +12,9 @@ the signer's certificate is a server's, from the cluster's authority. Any other 
 A key in the store would not do, because a copy from before the key was made would dismiss honest witnesses. Clients that may only read now count as witnesses too.
 
 **Cost.** One signature for each commit, and about 450 bytes more in each of meta's replies. If the authority is replaced while the store goes back,
-the witnesses wait but cannot stop the volume. A signature still counts after its signer has been revoked, so that a revocation dismisses no witness.
+the witnesses wait but cannot stop the volume. The same holds for a signature whose signer has been revoked, until the client's next reply replaces it.
+Otherwise a leaked `server.pem` could stop any volume for ever after. The drives remain witnesses in both cases.
 
-**Test.** `a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes` in `crates/catena/tests/files/scopes.rs`.
+**Test.** `a_writer_cannot_stop_its_volume_by_claiming_to_have_seen_later_changes` in `crates/catena/tests/files/scopes.rs`,
+and `a_revoked_servers_signature_does_not_count` in `crates/wire`.
 `testing/regressions/test_old_stores.py` shows that honest witnesses are still believed.

@@ -15,7 +15,7 @@ use anyhow::Context;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::heartbeat::Lineage;
 use catena_wire::meta::LogPosition;
-use catena_wire::{Credentials, Signature};
+use catena_wire::{Credentials, CredentialsId, Signature};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -82,8 +82,8 @@ impl Witnesses {
 /// Signs positions with the server's credentials. A key in the store would not do, since an old copy may lack it.
 pub struct PositionSigner {
     credentials: Credentials,
-    /// Most replies have the same position as the one before.
-    last: Mutex<Option<(LogPosition, Signature)>>,
+    /// Most replies have the same position as the one before, and the credentials have not been renewed since.
+    last: Mutex<Option<((LogPosition, CredentialsId), Signature)>>,
 }
 
 impl PositionSigner {
@@ -92,9 +92,9 @@ impl PositionSigner {
     }
 
     pub fn sign(&self, position: LogPosition) -> Option<Signature> {
-        let mut last = self.last.lock();
-        if last.as_ref().is_none_or(|(signed, _)| *signed != position) {
-            *last = self.credentials.sign(&statement(position)).map(|signature| (position, signature));
+        let (mut last, wanted) = (self.last.lock(), (position, self.credentials.claims().id));
+        if last.as_ref().is_none_or(|(signed, _)| *signed != wanted) {
+            *last = self.credentials.sign(&statement(position)).map(|signature| (wanted, signature));
         }
         last.as_ref().map(|(_, signature)| signature.clone())
     }

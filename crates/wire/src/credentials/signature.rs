@@ -27,8 +27,8 @@ impl Credentials {
         Some(Signature { certificate: own.cert.first()?.to_vec().into(), signature: signature.into() })
     }
 
-    /// Whether a server of this cluster signed `statement`. Its credentials may since have expired or been revoked,
-    /// which does not make untrue what it said before.
+    /// Whether a server of this cluster signed `statement`. Its credentials may since have expired, but must not have
+    /// been revoked: whoever has a leaked key can sign anything.
     pub fn is_signed_by_a_server(&self, statement: &[u8], signature: &Signature) -> bool {
         let (certificate, keys) = (CertificateDer::from(&signature.certificate[..]), self.keys());
         let is_signed = |signer: webpki::EndEntityCert<'_>| {
@@ -37,6 +37,7 @@ impl Credentials {
         };
         Claims::of(&certificate).is_ok_and(|claims| {
             claims.role == Role::Server
+                && !keys.revoked.contains(&claims.id)
                 && verify_ignoring_expiry(&*keys.verifier, &certificate, claims.expiry).is_ok()
                 && webpki::EndEntityCert::try_from(&certificate).is_ok_and(is_signed)
         })

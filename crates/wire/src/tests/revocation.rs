@@ -63,3 +63,12 @@ fn a_client_with_a_renewed_file_refuses_a_revoked_server_even_on_open_connection
     let revoke = || revoke(&directory, &cluster.server, &cluster.client);
     assert_disconnects(&cluster, server.address(), &node, revoke);
 }
+
+#[test]
+fn a_revoked_servers_signature_does_not_count() {
+    let (directory, thief) = steal_server_credentials();
+    let (server, signature) = (load(&directory, Role::Server), thief.credentials.sign(b"made up").unwrap());
+    assert!(server.credentials.is_signed_by_a_server(b"made up", &signature));
+    revoke(&directory, &thief, &server);
+    assert!(!server.credentials.is_signed_by_a_server(b"made up", &signature));
+}
