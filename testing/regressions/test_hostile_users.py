@@ -2,9 +2,11 @@
 
 import contextlib
 import ctypes
+import itertools
 import os
 import re
 import selectors
+import signal
 import socket
 import struct
 import time
@@ -67,13 +69,15 @@ def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(
         expect(growth < 100, f"meta's memory has grown by {growth} MiB")
 
 
-def race_with_chmod(lab, call, modes=(0o755, 0o700)):
+def race_with_chmod(lab, call, modes=(0o755, 0o700), is_covered=False, hidden_callers=False):
     """Whether `call(descriptor)` ever works for a user after another host's `chmod` to the second mode."""
-    lab.up()
+    lab.up(hidden_callers=hidden_callers)
     here, there = lab.paths("directory")
     there.mkdir()
     write_file(there / "secret", b"secret")
     directory, core = os.open(here, os.O_RDONLY), max(os.sched_getaffinity(0))
+    if is_covered:  # The mount then cannot make the kernel fetch the mode, and has only its own check.
+        lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
 
     def apply_old_answers_late():
         os.sched_setaffinity(0, {core})
@@ -106,7 +110,7 @@ def race_with_chmod(lab, call, modes=(0o755, 0o700)):
 
 def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
     opened = race_with_chmod(
-        lab, lambda directory: os.close(os.open("secret", os.O_RDONLY, dir_fd=directory))
+        lab, lambda directory: os.close(os.open("secret", os.O_RDONLY, dir_fd=directory)), is_covered=True
     )
     expect(not opened, "a user opened a file after chmod 700 of its directory had returned")
 
@@ -116,16 +120,53 @@ def may_use(mode):
 
 
 def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
-    expect(not race_with_chmod(lab, may_use(os.X_OK)), "access went by the old mode")
+    expect(not race_with_chmod(lab, may_use(os.X_OK), is_covered=True), "access went by the old mode")
 
 
 def test_fchdir_goes_by_the_mode_that_another_host_has_just_set(lab):
-    expect(not race_with_chmod(lab, os.fchdir), "fchdir went by the old mode")
+    expect(not race_with_chmod(lab, os.fchdir, is_covered=True), "fchdir went by the old mode")
+
+
+def test_access_goes_by_the_new_mode_of_a_directory_that_may_still_be_searched(lab):
+    expect(not race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755)), "access went by the old mode")
+
+
+def test_not_even_a_hidden_caller_is_refused_by_the_old_mode(lab):
+    def is_refused(directory):
+        return not may_use(os.R_OK)(directory)
+
+    was_refused = race_with_chmod(lab, is_refused, (0o700, 0o755), hidden_callers=True)
+    expect(not was_refused, "access went by the old mode")
 
 
 @known_issue("old-mode-is-used-after-chmod", sometimes=True)
-def test_access_goes_by_the_new_mode_of_a_directory_that_may_still_be_searched(lab):
-    expect(not race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755)), "access went by the old mode")
+def test_access_goes_by_the_new_mode_although_the_mount_point_is_covered(lab):
+    is_allowed = race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755), is_covered=True)
+    expect(not is_allowed, "access went by the old mode")
+
+
+def test_a_mount_ends_if_it_is_killed_while_it_makes_the_kernel_fetch_a_mode(lab):
+    lab.up(servers=1)
+    here, there = lab.paths("directory")
+    there.mkdir()
+    directory = os.open(here, os.O_PATH)
+
+    def keep_changing_the_mode():
+        for mode in itertools.cycle([0o777, 0o755]):
+            there.chmod(mode)
+
+    def keep_looking():
+        while True:
+            os.fstat(directory)
+
+    users = [in_process(keep_looking, user=USER) for _ in range(8)]
+    in_process(keep_changing_the_mode)
+    time.sleep(1)
+    assert not any(user.has_ended(0) for user in users)
+    processes = [lab.supervisor("mount-0"), lab.pid("mount-0")]
+    for number, process in itertools.product([signal.SIGSTOP, signal.SIGKILL], processes):
+        os.kill(process, number)
+    expect(all(isinstance(user.outcome(), OSError) for user in users), "a call hangs on the killed mount")
 
 
 def test_a_former_owner_cannot_label_a_sticky_directory(lab):

@@ -9,6 +9,7 @@ mod data;
 mod growth;
 mod immutable;
 mod locks;
+mod modes;
 mod moves;
 mod names;
 mod owners;
@@ -271,6 +272,7 @@ impl Adapter {
                     self.correct_parent(node, header, &found)?;
                 }
                 self.nodes.note_owners(node, &found);
+                self.apply_new_mode(node, header, &found);
                 self.check_getattr(node, header, &found)?;
                 self.last_directories.note_getattr(header.pid, node, &found);
                 Ok(if client.is_immutable(inode) {

@@ -62,6 +62,8 @@ pub struct SentAccess {
     latest: Option<Access>,
     /// When a reply that the kernel may ignore last differed from the one before it.
     pub changed_at: Option<Instant>,
+    /// The latest `changed_at` after which the kernel is known to have applied a reply.
+    pub applied: Option<Instant>,
 }
 
 impl SentAccess {

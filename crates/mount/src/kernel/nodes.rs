@@ -559,6 +559,22 @@ impl Nodes {
         self.table.lock().sent_access(inode, node)?.changed_at
     }
 
+    /// As [`Self::access_changed_at`], unless the kernel is known to have the new owners and mode.
+    pub fn unapplied_access_change(&self, node: u64) -> Option<Instant> {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        table
+            .sent_access(inode, node)
+            .and_then(|sent| sent.changed_at.filter(|_| sent.applied < sent.changed_at))
+    }
+
+    pub fn note_access_applied(&self, node: u64, changed_at: Instant) {
+        let (inode, table) = (self.inode(node), &mut *self.table.lock());
+        table
+            .sent_access(inode, node)
+            .into_iter()
+            .for_each(|it| it.applied = it.applied.max(Some(changed_at)));
+    }
+
     /// Whether the kernel is sure to have these owners for `node`.
     pub fn has_owners(&self, node: u64, owners: Owners) -> bool {
         let inode = self.inode(node);
