@@ -13,6 +13,7 @@ thread can release an `flock` or open-file-description lock.
 FUSE does not tell the two kinds of `fcntl` lock apart: `fuse_lk_fill` sends a scrambled owner, and only the flag `FUSE_LK_FLOCK`. The mount knows a process by its
 system call. The process must also have only one thread: at first any counted, as on Linux, and chaos got `EDEADLK` for threads that each locked a file of their own.
 **A hidden caller, or a process with several threads, still waits for ever**, since a guess would fail correct programs. So does a cycle that spans volumes, which have separate meta servers, or that has over 256 processes. Linux gives up at ten.
+The search also ends after 163,840 locks. Without that limit one user could make each search stall the volume for a quarter of a second.
 
 **Cost.** The error comes after one or two seconds.
 

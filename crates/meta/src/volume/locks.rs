@@ -30,6 +30,8 @@ const QUERIES_FROM: FormatLevel = FormatLevel(4);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
 /// The most waits that one search for a deadlock follows. Linux follows ten.
 const MAX_WAITS_FOLLOWED: usize = 256;
+/// The most locks that it reads. The volume answers nobody else meanwhile.
+const MAX_LOCKS_READ: usize = 10 * MAX_LOCKS_PER_FILE;
 
 impl HeldLock {
     fn same_holder(&self, other: &Self) -> bool {
@@ -111,8 +113,10 @@ impl Volume {
     fn closes_cycle(&self, waiter: &Waiter) -> bool {
         let Some((inode, caller)) = waiter.awaited_lock() else { return false };
         let (mut waits, mut seen) = (vec![(inode, caller)], BTreeSet::new());
+        let mut locks_read = 0;
         for _ in 0..MAX_WAITS_FOLLOWED {
-            let Some((inode, wanted)) = waits.pop() else { break };
+            let Some((inode, wanted)) = waits.pop().filter(|_| locks_read < MAX_LOCKS_READ) else { break };
+            locks_read += self.tree.locks(inode).len();
             for held in self.tree.locks(inode).iter().filter(|held| held.blocks(&wanted)) {
                 if held.same_holder(&caller) {
                     return true;

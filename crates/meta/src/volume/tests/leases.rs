@@ -384,3 +384,28 @@ fn a_truncate_under_undropped_pages_gets_the_file_ahead_of_the_writer_that_recal
     assert!(matches!(mode(&info(rig.answer(truncate).unwrap())), LeaseMode::Owned(_)));
     assert!(rig.answer(write).is_none());
 }
+
+/// Processes that each hold the first byte of a file that has this many other locks, and wait for the next one's.
+fn close_ring_of_waits(processes: u64, other_locks: u64) -> Option<Response> {
+    let mut rig = Rig::new();
+    let byte = |owner, first| Lock { flock: false, owner, kind: LockKind::Write, first, last: first, pid: 9 };
+    let files = Vec::from_iter((0..processes).map(|owner| {
+        let inode = rig.make(ROOT, &owner.to_string(), Kind::File);
+        let locks = (1..=other_locks).map(|it| byte(processes, 2 * it)).chain([byte(owner, 0)]);
+        rig.volume.set_locks(inode, locks.map(|lock| crate::tree::HeldLock { client: A, lock }).collect());
+        inode
+    }));
+    let waits = Vec::from_iter((0..processes).map(|owner| {
+        let (inode, lock) =
+            (files[((owner + 1) % processes) as usize], Lock { last: u64::MAX, ..byte(owner, 0) });
+        rig.send(A, Operation::Lock { inode, lock, wait: true, detect_deadlock: true })
+    }));
+    rig.answer(*waits.last().unwrap())
+}
+
+#[test]
+fn a_search_for_a_deadlock_reads_only_so_many_locks() {
+    assert_eq!(close_ring_of_waits(200, 0), Some(Err(Error::Deadlock)));
+    assert_eq!(close_ring_of_waits(10, 16_000), Some(Err(Error::Deadlock)));
+    assert_eq!(close_ring_of_waits(20, 16_000), None);
+}
