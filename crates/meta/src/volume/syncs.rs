@@ -17,6 +17,7 @@
 use catena_types::{ClientId, Epoch, Feature, InodeId};
 use catena_wire::meta::{Error, LeaseMode, Serial, Unsynced};
 
+use super::access::is_guest;
 use super::leases::Right;
 use super::waiters::Waiter;
 use super::{Attempt, Volume};
@@ -79,8 +80,9 @@ impl Volume {
         Ok(())
     }
 
-    /// A new leader may have let the owner buffer before it knew of this appender.
+    /// A new leader may have let the owner buffer before it knew of this appender. A guest cannot be one.
     pub(super) fn reclaim_appender(&mut self, client: ClientId, inode: InodeId, is_appender: bool) {
+        let is_appender = is_appender && !is_guest(client);
         self.edit_hold(inode, client, |hold| hold.is_appender = is_appender);
         if let Some(owner) = self.leases.owner(inode).filter(|&owner| is_appender && owner != client)
             && self.may_have_unsynced_writes(inode, owner)

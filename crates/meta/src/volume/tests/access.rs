@@ -264,3 +264,34 @@ fn a_guest_cannot_hold_up_a_growing_write_by_succeeding_itself() {
     });
     assert_is_one_lease_or_two(waited);
 }
+
+#[test]
+fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(B, "file");
+    let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
+    let claim = Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode: LeaseMode::None,
+        locked: false,
+        is_appender: true,
+        follows: false,
+    };
+    let join = |floor| {
+        Request::Join(Join {
+            client: A,
+            floor,
+            claims: vec![claim],
+            appends: vec![],
+            is_last_page: true,
+            predecessors: vec![ClientId(77)],
+            newest_level: FormatLevel::NEWEST,
+        })
+    };
+    let Some(Err(Error::Rejoin { floor })) = rig.post_as_guest(join(None)) else { panic!() };
+    rig.post_as_guest(join(Some(floor))).unwrap().unwrap();
+    let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
+    assert_eq!(rig.call(B, resume), Ok(Reply::Done));
+}
