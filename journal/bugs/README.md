@@ -124,6 +124,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A former owner could still `chmod`](former-owner-could-still-chmod.md) | security |
 | [A client with no right to a volume blocks its writers for ever](guest-blocks-a-writer-for-ever.md) | security |
 | [A limited client filled a server's memory with errors and unread replies](guest-filled-a-servers-memory.md) | security |
+| [A client that may only read could hold up a growing write for ever](guest-held-up-a-growing-write.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
 | [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
