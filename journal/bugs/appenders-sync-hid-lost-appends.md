@@ -10,7 +10,7 @@
 has an owner commit each write, and answers an append only once it is written. The tree names the hosts whose appends have returned early, so a new leader assumes no loss for any other.
 
 A log must not stall behind a checkpoint, so a small append still returns early once the backlog is half a second late. Meta has its bytes, and it is lost only if the leader dies with its host. The appenders are then told.
-They are spared only appends that were lost before they were opened.
+So are [those that open the log after a loss](new-appenders-sync-hid-lost-appends.md).
 
 **Cost.** Small appends from several hosts are about 14 times slower. `catena bench append --seconds 2` made 481 a second on two mounts and 1,562 on eight, where it had made 7,333 and 19,885
 (one run each, on a busy machine). That wait serves only the case in which a host and the leader die together: with `LATE_AFTER` at zero the speed returns, and the appenders then get `EIO`. A lone appender is as fast as before.

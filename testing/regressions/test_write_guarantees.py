@@ -40,7 +40,7 @@ def take_turns(descriptors):
         os.pwrite(descriptor, b"x", 0)
 
 
-def test_an_appender_is_not_told_of_appends_that_were_lost_before_its_open(lab):
+def test_an_appender_is_told_once_of_appends_that_were_lost_before_its_open(lab):
     lab.up()
     here, there = lab.paths("log")
     os.write(os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"lost")
@@ -48,13 +48,11 @@ def test_an_appender_is_not_told_of_appends_that_were_lost_before_its_open(lab):
     healthy = os.open(there, os.O_WRONLY | os.O_APPEND)
     os.write(healthy, b"kept")
     lab.catena("remount", lab.path(1))
-    synced = attempt(os.fsync, healthy)
-    expect(synced is None, f"fsync gives {synced}")
-    renamed = attempt(os.rename, there, lab.path(1, "rotated"))
-    expect(
-        isinstance(renamed, OSError) or read_file(lab.path(1, "rotated")) == b"lostkept",
-        "rename hid the loss",
-    )
+    synced, found = attempt(os.fsync, healthy), read_file(there)
+    expect(isinstance(synced, OSError) or found == b"lostkept", "fsync hid the loss")
+    expect(found.endswith(b"kept"), f"the log has {found}")
+    for outcome in attempt(os.fsync, healthy), attempt(os.rename, there, lab.path(1, "rotated")):
+        expect(outcome is None, f"a later call gives {outcome}")
 
 
 @pytest.mark.parametrize("hidden_callers", [False, True])

@@ -32,7 +32,7 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
-        let unsynced = unsynced_by(options.sync, options.append);
+        let unsynced = unsynced_by(options.sync);
         loop {
             let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
             match self.core.create(parent, name, new) {
@@ -91,7 +91,7 @@ impl Client {
 
     /// Makes every write to the file that has returned durable, whichever client made it. Fails if this client dropped a
     /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
-    /// Another client's loss fails one sync of each handle, except that a handle which appends ignores appends that were lost before it was opened.
+    /// Another client's loss fails one sync of each handle.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         self.sync_file(handle, true)
     }
@@ -185,15 +185,12 @@ fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<O
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    // A sync that fails for this client's own loss must clear meta's record of it, even if it was of appends.
-    let is_appender = file.is_appender() && !state.errors.has_unreported();
-    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender };
+    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender: false };
     match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {
             // Otherwise the answer says nothing about the other handles.
-            if state.lease_generation == lease_generation && known_loss <= state.reported_loss && !is_appender
-            {
+            if state.lease_generation == lease_generation && known_loss <= state.reported_loss {
                 state.has_dropped_writes_at_meta = false;
             }
             Ok(None)

@@ -229,6 +229,9 @@ pub enum Entry {
 pub struct Timeline {
     /// Each lasts until the next begins, and the last until the crash.
     pub episodes: Vec<Episode>,
+    /// The indexes of the episodes whose faults may replace meta's leader.
+    #[serde(default)]
+    pub meta_episodes: Vec<usize>,
     pub hits: Vec<Hit>,
     #[serde(default)]
     pub process_crashes: Vec<ProcessCrash>,

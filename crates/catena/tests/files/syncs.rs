@@ -145,7 +145,7 @@ fn open_to_append(client: &Client, name: &str) -> Handle {
 }
 
 #[test]
-fn an_appenders_sync_neither_reports_nor_clears_a_dead_hosts_appends() {
+fn an_appenders_sync_reports_appends_that_were_lost_before_its_open() {
     let cluster = Cluster::up();
     let [dying, other] = cluster.clients();
     let names = ["created", "acquired", "resumed", "overwritten"];
@@ -170,9 +170,7 @@ fn an_appenders_sync_neither_reports_nor_clears_a_dead_hosts_appends() {
             sync(&other, name),
             rename(&other, name),
         ];
-        let expected =
-            if name == "overwritten" { [EIO, None, None, None, None] } else { [None, None, EIO, EIO, None] };
-        assert_eq!(outcomes.map(errno), expected, "{name}");
+        assert_eq!(outcomes.map(errno), [EIO, None, None, None, None], "{name}");
         other.fsync(log).unwrap();
     }
 }

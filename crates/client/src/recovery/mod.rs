@@ -7,7 +7,7 @@
 //! | [`SavedSession`] | Takes over the volume's session, so that nobody waits for the old one to expire. |
 //! | [`SavedEra`] | Fails the handles that are open for writing, if the volume has been restored meanwhile. |
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
-//! | [`SavedAppender`] | Claims the file as an appender, and reports no appends that were lost earlier through that handle. |
+//! | [`SavedAppender`] | Claims the file as an appender. |
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |

@@ -131,12 +131,8 @@ pub struct WriteOptions<'caller> {
 }
 
 /// What a write leaves unsynced when it returns.
-pub(crate) fn unsynced_by(is_synchronous: bool, is_append: bool) -> Unsynced {
-    match (is_synchronous, is_append) {
-        (true, _) => Unsynced::Nothing,
-        (false, true) => Unsynced::Appends,
-        (false, false) => Unsynced::Writes,
-    }
+pub(crate) fn unsynced_by(is_synchronous: bool) -> Unsynced {
+    if is_synchronous { Unsynced::Nothing } else { Unsynced::Writes }
 }
 
 impl KernelOffset<'_> {
@@ -248,16 +244,8 @@ impl Write<'_> {
         self.file.options.sync || self.write_options.ends_with_sync || self.must_commit
     }
 
-    /// An owner does not find out whether a write at the end of the file is an append. It counts as one if its handle appends.
     fn unsynced(&self) -> Unsynced {
-        let is_append = match self.position {
-            Position::End | Position::AnyEnd => true,
-            Position::FromKernel(KernelOffset { offset, expected_size, .. }) => {
-                expected_size == Some(offset) && self.file.is_appender()
-            }
-            Position::At(_) | Position::IfUnwritten { .. } => false,
-        };
-        unsynced_by(self.is_synchronous(), is_append)
+        unsynced_by(self.is_synchronous())
     }
 
     /// Moves past the first `length` bytes, which have been written. Returns the offset if they were the last.

@@ -185,13 +185,9 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     tree.range_leases.clear();
     tree.early_appends.clear();
     tree.silences.clear();
-    tree.sync_states.values_mut().for_each(|state| {
-        *state = SyncState {
-            dropped: state.dropped,
-            dropped_besides_appends: state.dropped_besides_appends,
-            ..SyncState::default()
-        }
-    });
+    for state in tree.sync_states.values_mut() {
+        *state = SyncState { dropped: state.dropped, ..SyncState::default() };
+    }
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.
     tree.gap_ends.clear();

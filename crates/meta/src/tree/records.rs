@@ -145,7 +145,7 @@ pub struct SyncState {
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
-    /// When writes were last dropped that a descriptor which appends must report too, whether or not that has been reported.
+    /// No longer used. Stored states have it in this place.
     pub dropped_besides_appends: Serial,
 }
 

@@ -310,8 +310,8 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode, known_loss, is_appender } => {
-                let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss, *is_appender);
+            Operation::Sync { inode, known_loss, .. } => {
+                let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::ClearDroppedWrites { inode, serial } => {

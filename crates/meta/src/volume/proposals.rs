@@ -56,7 +56,7 @@ impl Volume {
         changes.into_iter().flatten().for_each(|change| self.change(change));
         let proposed = self.sync_state(inode).proposed;
         if self.drop_proposal(inode).is_some() && !has_landed {
-            self.record_dropped(inode, proposed, None);
+            self.record_dropped(inode, proposed);
         }
     }
 

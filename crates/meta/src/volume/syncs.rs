@@ -5,8 +5,7 @@
 //! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
 //!
 //! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
-//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. A descriptor
-//! that appends neither reports nor clears appends that were lost while their writer had the log to itself.
+//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others.
 //!
 //! An owner says what it may leave [`Unsynced`] in a `ResumeWriting`. Each commit takes that back. So an owner leaves no
 //! error if it dies with no write that has returned and is not durable.
@@ -25,9 +24,8 @@ use crate::tree::{Change, SyncState};
 
 impl SyncState {
     /// The loss that a descriptor's sync must report, if the descriptor knows of those up to `known_loss`.
-    pub(super) fn loss_to_report(&self, known_loss: Serial, is_appender: bool) -> Option<Serial> {
-        let loss = self.dropped.or((self.reported > known_loss).then_some(self.reported));
-        loss.filter(|_| !is_appender || self.dropped_besides_appends > known_loss.min(self.reported))
+    pub(super) fn loss_to_report(&self, known_loss: Serial) -> Option<Serial> {
+        self.dropped.or((self.reported > known_loss).then_some(self.reported))
     }
 }
 
@@ -57,7 +55,7 @@ impl Volume {
         }
     }
 
-    /// A client becomes an appender only once no write depends on another client, so it is told of no earlier loss.
+    /// A client becomes an appender only once no write depends on another client.
     pub(super) fn set_appender(&mut self, waiter: &Waiter, inode: InodeId, is_appender: bool) -> Attempt {
         let Waiter { client, sequence, .. } = *waiter;
         let is_late = self.leases.get(inode, client).is_some_and(|hold| hold.appender_call > sequence);
@@ -134,7 +132,7 @@ impl Volume {
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
     pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
         if abandoned || self.has_range_lease(inode, client) {
-            self.record_dropped(inode, self.unsynced_of(inode, client), Some(client));
+            self.record_dropped(inode, self.unsynced_of(inode, client));
         }
         self.limit_early_appends(inode, client);
         self.edit_sync_state(inode, |state| state.unsynced = Unsynced::default());
@@ -149,10 +147,8 @@ impl Volume {
         if self.tree.write_epochs[&inode].owned {
             let is_new = self.leases.get(inode, writer).is_some_and(|hold| hold.is_new_owner);
             if is_new { Unsynced::Nothing } else { self.sync_state(inode).unsynced }
-        } else if self.has_range_lease(inode, writer) {
+        } else if self.has_range_lease(inode, writer) || self.may_have_unreclaimed_appends(inode, writer) {
             Unsynced::Writes
-        } else if self.may_have_unreclaimed_appends(inode, writer) {
-            Unsynced::Appends
         } else {
             Unsynced::Nothing
         }
@@ -162,20 +158,10 @@ impl Volume {
         self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
     }
 
-    /// `writer` is `None` if it has left the file already.
-    pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced, writer: Option<ClientId>) {
+    pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
-            // An appender was to hear of no loss after its open, but must not be kept from one. Below this format
-            // level, a new leader assumes a loss for every writer that is missing.
-            let is_beside_appender = self.tree.format_level.allows(Feature::StoredSyncStates)
-                && self.leases.holders_of(inode, Right::Appender).any(|it| Some(it) != writer);
-            self.edit_sync_state(inode, |state| {
-                state.dropped = Some(serial);
-                if lost > Unsynced::Appends || is_beside_appender {
-                    state.dropped_besides_appends = serial;
-                }
-            });
+            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
         }
     }
 

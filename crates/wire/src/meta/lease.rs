@@ -91,7 +91,7 @@ pub enum Want {
 pub enum Unsynced {
     /// None. The owner may still buffer stores to a mapping, and changes that are durable before they return.
     Nothing,
-    /// Only appends.
+    /// No longer sent. Where it is stored, it counts as `Writes`.
     Appends,
     /// Any write.
     #[default]

@@ -712,7 +712,7 @@ pub enum Operation {
         /// The [`InodeInfo::reported_loss`] when the descriptor was opened, or the last loss that it has reported. A
         /// later loss counts even if another descriptor has reported it.
         known_loss: Serial,
-        /// The descriptor appends, so appends that were lost while no other client was an appender are not its concern.
+        /// No longer used, and always false.
         is_appender: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs

@@ -1,7 +1,9 @@
 //! Checks errors. No error may reach an application unless its own host was lost, or the error reports writes
 //! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use super::Violation;
 use super::crashes::{Crashes, persists};
@@ -63,30 +65,28 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 /// and afterwards once through each descriptor that was already open.
 ///
 /// Another host's call needs more: a write that is not durable when it returns, and for a descriptor that was opened to
-/// append, one that was made before that, and not through such a descriptor. Emptying the file clears the loss.
+/// append, one that was not made beside an appender. Emptying the file clears the loss.
 fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
         |other: &Call| matches!(other.request, Request::Open(mode) if mode.access == Access::Create);
     let is_appender = |other: &Call| history.mode(other).is_some_and(|mode| mode.access == Access::Append);
     let is_log = on_file().any(|other| matches!(other.request, Request::Append { .. }) || is_appender(other));
+    let appenders = LazyCell::new(|| healthy_appenders(history, &call.path));
+    // Such a change was not buffered.
+    let is_beside_appender = |change: &Call| {
+        let is_open =
+            |open: &Range<Time>| open.start < change.start && change.end.min(call.start) <= open.end;
+        appenders.iter().any(|(host, open)| *host != change.host && is_open(open))
+    };
     let concerns_call = |change: &Call, lost_at| {
         let is_buffered = change.writes() && !is_sync(history, change);
         match is_appender(call) {
             _ if change.host == call.host || creates(change) => true,
-            true if may_lose_leader_too(history, lost_at) => is_buffered,
-            true => is_buffered && !is_appender(change) && !is_beside(history, change, call),
+            true if !may_lose_leader_too(history, lost_at) => is_buffered && !is_beside_appender(change),
             // A new meta leader assumes that each writer of a log which does not return had appends pending.
-            false => is_buffered || is_log && change.writes(),
+            _ => is_buffered || is_log && change.writes(),
         }
-    };
-    let appends = |sync: &Call| {
-        is_appender(sync)
-            || on_file().any(|it| it.handle == sync.handle && matches!(it.request, Request::Append { .. }))
-    };
-    // An appender's sync may leave lost appends alone, unless they are all that can explain its failure.
-    let clears = |sync: &Call| {
-        is_whole_sync(history, sync) && (!appends(sync) || !sync.answered() && !was_struck(history, sync))
     };
     // A hidden caller's `ftruncate` of a file that is empty already does nothing.
     let is_emptied = |after, before| {
@@ -115,7 +115,8 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
             && from <= call.end
             && own().any(is_unsynced)
             && !is_emptied(until, call.start)
-            && !on_file().any(|sync| clears(sync) && sync.start > until && sync.end < deadline(sync))
+            && !on_file()
+                .any(|sync| is_whole_sync(history, sync) && sync.start > until && sync.end < deadline(sync))
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
     // A store to a mapping ends with `msync`.
@@ -130,17 +131,25 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
 /// Small appends that have returned because the drives were late are on their host and on meta's leader. Appenders are
 /// told if both are lost.
 fn may_lose_leader_too(history: &History, time: Time) -> bool {
-    let episode = history.timeline.episodes.iter().rfind(|episode| episode.start <= time);
-    episode.is_some_and(|episode| episode.faults > 1 || episode.kind.contains("failover"))
+    let episode = history.timeline.episodes.iter().rposition(|episode| episode.start <= time);
+    episode.is_some_and(|episode| history.timeline.meta_episodes.contains(&episode))
 }
 
-/// Whether the change began when the appender's descriptor was open already, so that it was not buffered. A
-/// new meta leader may not know of an appender that has been silent, and the previous release does not ask.
-fn is_beside(history: &History, change: &Call, appenders_call: &Call) -> bool {
-    let open = appenders_call.handle.and_then(|handle| history.call(handle));
-    open.is_some_and(|open| open.end < change.start)
-        && !was_struck(history, appenders_call)
-        && history.timeline.old_mounts.is_empty()
+/// The host of each descriptor that was opened to append, and a time during which meta knew of it. A new meta leader may
+/// not know of an appender that has been silent, and the previous release does not tell meta.
+fn healthy_appenders(history: &History, path: &str) -> Vec<(u16, Range<Time>)> {
+    let is_appender = |call: &Call| history.mode(call).is_some_and(|mode| mode.access == Access::Append);
+    let mut times = HashMap::new();
+    for call in history.calls.iter().filter(|call| call.path == path && is_appender(call)) {
+        if let Some(open) = call.handle.and_then(|handle| history.call(handle))
+            && !was_struck(history, call)
+            && history.timeline.old_mounts.is_empty()
+        {
+            let (_, time) = times.entry(open.id).or_insert((call.host, open.end..call.start));
+            time.end = time.end.max(call.start);
+        }
+    }
+    times.into_values().collect()
 }
 
 /// A change that failed may have been buffered first.
@@ -315,17 +324,21 @@ mod tests {
     }
 
     #[test]
-    fn only_an_appenders_sync_may_succeed_and_leave_lost_appends_for_a_later_one() {
-        for (access, is_allowed) in [(Access::Append, true), (Access::Update, false)] {
+    fn an_appender_may_report_appends_from_before_its_open_only_once_and_if_their_host_was_alone() {
+        let open = Request::Open(Mode { access: Access::Append, ..Mode::default() });
+        for is_alone in [true, false] {
             let mut sketch = Sketch::default();
-            let [lost, first] = [(1, Access::Append), (0, access)].map(|(host, access)| {
-                sketch.call(host, "file", Request::Open(Mode { access, ..Mode::default() }), Reply::Done).id
-            });
+            let path = if is_alone { "other" } else { "file" };
+            let beside = sketch.call(2, path, open.clone(), Reply::Done).id;
+            let lost = sketch.call(1, "file", open.clone(), Reply::Done).id;
             sketch.through(lost, Request::Append { length: 8, stamp: 1 }, Reply::Done);
+            sketch.through(beside, Request::Close, Reply::Done);
             sketch.hit(1);
-            sketch.through(first, Request::Sync { data_only: false }, Reply::Done);
-            let sketch = sketch.and(0, "file", Request::Sync { data_only: false }, EIO);
-            assert_eq!(verdict(&sketch).is_empty(), is_allowed);
+            let log = sketch.call(0, "file", open.clone(), Reply::Done).id;
+            sketch.through(log, Request::Sync { data_only: false }, EIO);
+            assert_eq!(verdict(&sketch).is_empty(), is_alone);
+            sketch.through(log, Request::Sync { data_only: false }, EIO);
+            assert!(!verdict(&sketch).is_empty());
         }
     }
 

@@ -111,6 +111,9 @@ impl<'a> Injector<'a> {
             played.and(self.await_starts()).with_context(|| format!("in the fault '{}'", fault.kind()))?;
             return self.recover(&faults, Instant::now());
         }
+        if faults.iter().any(Fault::may_replace_meta_leader) {
+            self.timeline.meta_episodes.push(self.timeline.episodes.len());
+        }
         match &faults[..] {
             [only] => self.timeline.begin(only.kind(), 1, only.stall_limit()),
             _ => self.timeline.begin("several at once".into(), faults.len(), None),

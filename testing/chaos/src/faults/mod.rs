@@ -156,6 +156,12 @@ impl Action {
 }
 
 impl Fault {
+    fn may_replace_meta_leader(&self) -> bool {
+        let mut nodes = self.roommates.iter().chain([&self.node]).chain(&self.neighbour);
+        matches!(self.action, Action::Outage | Action::CrashInFailover)
+            || nodes.any(|node| matches!(node.kind, Kind::Meta | Kind::Etcd))
+    }
+
     fn kind(&self) -> String {
         if self.action == Action::Outage || self.action.hits_machine() {
             return self.action.name();

@@ -190,16 +190,20 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         let uncertain = changes.iter().any(|change| history.may_be_lost(change));
         let looks = calls.iter().filter(|call| matches!(call.request, Request::Read { .. } | Request::Stat));
         let looks = looks.filter(|look| look.answered() && !(uncertain && history.is_audit(look)));
-        // An owner's own readers see a write that is still being committed, and that the crash may then cut short.
+        // An owner's own readers see a write that is still being committed, and that the crash may then cut short. So the
+        // audit need not agree with what they saw.
         let cut_short = changes.last().copied().filter(|last| last.writes() && !last.answered());
-        let looks = looks.filter(|look| {
+        let binds_audit = |look: &Call| {
             history.is_audit(look)
                 || cut_short.is_none_or(|write| write.host != look.host || look.end < write.start)
-        });
+        };
         let what = "a read or a size is not that of the file at any moment of the call";
         let sequence = Sequence::new(Content::default(), changes, Content::apply);
-        let looks = looks.map(|look| (*look, ())).collect();
-        Vec::from_iter(sequence.check(looks, what, |content, look, ()| content.shows(look)))
+        let check = |is_meant: &dyn Fn(&Call) -> bool| {
+            let looks = looks.clone().filter(|look| is_meant(look)).map(|look| (*look, ())).collect();
+            sequence.check(looks, what, |content, look, ()| content.shows(look))
+        };
+        Vec::from_iter(check(&|look| !history.is_audit(look)).or_else(|| check(&binds_audit)))
     })
 }
 
@@ -238,6 +242,17 @@ mod tests {
         assert_eq!(reading(&sizing(&sketch, 0), &[(1, 32)]).verdict(check), "");
         assert_ne!(reading(&sizing(&sketch, 32), &[]).verdict(check), "");
         assert_ne!(reading(&sketch, &[(0, 32)]).verdict(check), "");
+    }
+
+    #[test]
+    fn only_the_audit_may_lack_an_unfinished_write_and_only_if_no_other_host_saw_it() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(2, "file");
+        sketch.begin(file, write(0, 32, 1));
+        assert_eq!(sizing(&sizing(&sketch, 32).then(Sketch::crash), 0).verdict(check), "");
+        assert_ne!(sizing(&reading(&sketch, &[(1, 32)]).then(Sketch::crash), 0).verdict(check), "");
+        assert_ne!(sizing(&sizing(&sketch, 32), 0).verdict(check), "");
+        assert_ne!(sizing(&sketch, 16).verdict(check), "");
     }
 
     #[test]

@@ -94,8 +94,7 @@ fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
         let between = |it: &&Call| change.time.end < it.time.start && it.time.end < call.time.start;
         calls.iter().filter(between).filter(|it| it.inode == change.inode).any(|it| {
             let is_saved = it.is_frail && change.errno().is_none() && it.errno().is_none();
-            let may_skip_report = || it.errno().is_none() && has_appended(it, calls);
-            matches!(it.request, Request::Sync) && (!it.is_frail || is_saved) && !may_skip_report()
+            matches!(it.request, Request::Sync) && (!it.is_frail || is_saved)
                 || opens_to_empty(it) && it.errno().is_none() && !it.is_frail
         })
     };
@@ -130,37 +129,9 @@ fn is_log(call: &Call, calls: &[Call]) -> bool {
     calls.iter().any(|it| it.inode == call.inode && matches!(it.request, Request::Append { .. }))
 }
 
-fn has_appended(call: &Call, calls: &[Call]) -> bool {
-    through_descriptor(call, calls).any(|it| matches!(it.request, Request::Append { .. }))
-}
-
 /// A `Truncate(0)` need not empty the file, since the first cell may lie at any offset.
 fn opens_to_empty(call: &Call) -> bool {
     matches!(call.request, Request::Open(_, Opening { truncate: true, .. }))
-}
-
-/// Whether a sync says nothing of another host's change, because that may have been an append which was lost before the
-/// sync's host became an appender. A mount does not tell its own appends from writes at the end while it owns the file.
-fn may_ignore(sync: &Call, change: &Call, calls: &[Call]) -> bool {
-    let mut appends =
-        through_descriptor(sync, calls).filter(|it| matches!(it.request, Request::Append { .. }));
-    sync.host != change.host
-        && appends.any(|append| sync.is_frail || change.time.start <= append.time.end)
-        && has_appended(change, calls)
-        && !is_overwrite(change, calls)
-}
-
-/// Whether the call is a write that certainly began inside the file, because its descriptor had written further.
-fn is_overwrite(change: &Call, calls: &[Call]) -> bool {
-    let Request::Write { at, .. } = change.request else { return false };
-    let may_shorten = |it: &&Call| opens_to_empty(it) || matches!(it.request, Request::Truncate(_));
-    through_descriptor(change, calls).any(|earlier| {
-        let mut truncates = calls.iter().filter(may_shorten);
-        matches!(&earlier.request, Request::Write { at: start, cells } if start + cells.len() > at)
-            && earlier.time.end <= change.time.start
-            && earlier.errno().is_none()
-            && !truncates.any(|it| it.time.end >= earlier.time.start && it.time.start <= change.time.end)
-    })
 }
 
 /// Whether the call is its descriptor's first sync since another one made the first report of a loss while it was open.
@@ -180,14 +151,14 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
 
 /// Whether a sync on any host has said that a change which had returned is durable. It says nothing once another sync
 /// may have reported the change's loss, or the file may have been emptied.
-fn is_synced(change: &Call, on_file: &[&Call], calls: &[Call]) -> bool {
+fn is_synced(change: &Call, on_file: &[&Call]) -> bool {
     let may_clear_error = |call: &Call| {
         opens_to_empty(call) || matches!(call.request, Request::Truncate(0)) || call.errno().is_some()
     };
     let later = || on_file.iter().filter(|call| call.time.end > change.time.start);
     let syncs =
         later().filter(|call| matches!(call.request, Request::Sync) && call.time.start > change.time.end);
-    let mut syncs = syncs.filter(|sync| sync.errno().is_none() && !may_ignore(sync, change, calls));
+    let mut syncs = syncs.filter(|sync| sync.errno().is_none());
     syncs.any(|sync| !later().any(|call| may_clear_error(call) && call.time.start < sync.time.end))
 }
 
@@ -295,7 +266,7 @@ fn doubt(change: &Call, on_file: &[&Call], calls: &[Call]) -> Option<Range<Durat
     let resizes = matches!(change.request, Truncate(_) | Allocate(_));
     if !change.is_frail
         || !(writes(change) || (resizes && change.errno().is_some()))
-        || is_synced(change, on_file, calls)
+        || is_synced(change, on_file)
     {
         return None;
     }

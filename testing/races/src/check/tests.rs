@@ -89,35 +89,21 @@ fn another_host_reports_neither_a_punch_nor_a_synchronous_write() {
 }
 
 #[test]
-fn an_appenders_sync_leaves_the_report_of_lost_appends_to_others() {
+fn an_appenders_sync_covers_other_hosts_appends() {
     let append =
         |thread, time, cells| call(thread, time, Request::Append { cells, asks_where: false }, Answer::Done);
     let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
     let lost = || Answer::Failed(libc::EIO);
-    let history = [
-        frail(append(0, 0..1, 1..2)),
-        append(1, 2..3, 2..3),
-        call(1, 4..5, Request::Sync, Answer::Done),
-        call(2, 6..7, Request::Sync, lost()),
-        frail(call(0, 8..9, Request::Close, lost())),
-        read(10..11, &[2]),
-    ];
-    assert!(is_explained(SMALL, &history));
-}
-
-#[test]
-fn an_appenders_sync_covers_later_appends_and_every_overwrite() {
-    let append =
-        |thread, time, cells| call(thread, time, Request::Append { cells, asks_where: false }, Answer::Done);
-    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
-    let is_covered = |change: Call| {
-        let (written, appended) = (frail(write(0, 0..1, 0, 1..3)), frail(append(0, 2..3, 3..4)));
-        let sync = call(1, 10..11, Request::Sync, Answer::Done);
-        let calls = [written, appended, append(1, 6..7, 4..5), frail(change), sync];
-        !may_ignore(&calls[4], &calls[3], &calls)
+    let history = |synced| {
+        [
+            frail(append(0, 0..1, 1..2)),
+            append(1, 2..3, 2..3),
+            call(1, 4..5, Request::Sync, synced),
+            frail(call(0, 8..9, Request::Close, lost())),
+            read(10..11, &[2]),
+        ]
     };
-    assert!(is_covered(append(0, 8..9, 5..6)) && !is_covered(append(0, 4..5, 5..6)));
-    assert!(is_covered(write(0, 4..5, 1, 5..6)) && !is_covered(write(0, 4..5, 3, 5..6)));
+    assert!(is_explained(SMALL, &history(lost())) && !is_explained(SMALL, &history(Answer::Done)));
 }
 
 #[test]

@@ -138,16 +138,13 @@ fn a_writer_that_returns_does_not_spoil_a_file_that_has_been_written_again() {
 }
 
 #[test]
-fn an_appender_is_not_told_of_appends_that_were_lost_with_the_leader() {
+fn an_appender_that_a_new_leader_does_not_know_of_is_told_of_lost_appends() {
     let mut rig = rig_that_stores_sync_states();
     let (inode, _) = shared_file(&mut rig);
     order(&mut rig, A, inode, 1);
     lose_with_the_leader(&mut rig);
     let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
-    assert_eq!(rig.call(B, appenders_sync.clone()), Ok(Reply::Done));
-    let Ok(Reply::DroppedWrites(serial)) = rig.call(B, sync(inode)) else { panic!("no loss") };
-    rig.call(B, Operation::ClearDroppedWrites { inode, serial }).unwrap();
-    assert_eq!(rig.call(B, appenders_sync), Ok(Reply::Done));
+    assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 
 fn set_appender(inode: InodeId) -> Operation {

@@ -73,8 +73,6 @@ struct World {
     frozen_until: Vec<catena_types::Moment>,
     /// The files of which a writer has lost its lease, restarted or given up. Only these may have dropped writes.
     with_lost_writers: BTreeSet<InodeId>,
-    /// Those of them in which that writer was the owner or had a range lease. Only these may have lost more than appends.
-    with_lost_buffers: BTreeSet<InodeId>,
     faulty: bool,
     extra: Extra,
     images: Images,
@@ -101,7 +99,6 @@ impl World {
             events: Vec::new(),
             chains: Chains::default(),
             with_lost_writers: BTreeSet::new(),
-            with_lost_buffers: BTreeSet::new(),
             faulty: true,
             extra,
             images: Images::default(),
@@ -157,17 +154,11 @@ impl World {
     fn note_lost_writers(&mut self) {
         let silent = self.clients.iter().filter(|client| client.live_session(self.now.moment).is_none());
         self.with_lost_writers.extend(silent.flat_map(Client::appending_to));
-        for inode in self.clients.iter().flat_map(Client::abandoning) {
-            self.with_lost_writers.insert(inode);
-            self.with_lost_buffers.insert(inode);
-        }
+        self.with_lost_writers.extend(self.clients.iter().flat_map(Client::abandoning));
         for tree in [&self.volume.tree, self.standby.tree()] {
             for &(inode, writer) in &tree.writers {
                 if !self.clients.iter().any(|client| client.live_session(self.now.moment) == Some(writer)) {
                     self.with_lost_writers.insert(inode);
-                    let has_range = tree.range_leases_in(inode, 0..u64::MAX).any(|lease| lease.1 == writer);
-                    self.with_lost_buffers
-                        .extend((tree.write_epochs[&inode].owned || has_range).then_some(inode));
                 }
             }
         }
@@ -179,10 +170,6 @@ impl World {
             assert!(
                 state.dropped.is_none() || self.with_lost_writers.contains(inode),
                 "{inode} lost no writer"
-            );
-            assert!(
-                state.loss_to_report(Serial(0), true).is_none() || self.with_lost_buffers.contains(inode),
-                "{inode} lost only appends"
             );
         }
     }
