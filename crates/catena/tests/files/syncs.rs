@@ -1,5 +1,7 @@
 //! A sync, a rename or a link covers every host's writes to the file, or it fails.
 
+use std::time::Duration;
+
 use catena_client::{
     AttributeChanges, Client, Creator, Handle, KernelOffset, OpenOptions, ROOT, RenameMode, Result,
     WriteKind, WriteOptions,
@@ -69,7 +71,7 @@ fn a_sync_waits_for_another_hosts_appends() {
     let has_returned = std::thread::scope(|scope| {
         let sync = scope.spawn(|| other.sync());
         // Too short a time could only make this pass.
-        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::thread::sleep(Duration::from_millis(500));
         let has_returned = sync.is_finished();
         cluster.end_faults().unwrap();
         has_returned
@@ -225,4 +227,29 @@ fn an_owner_that_left_no_write_unsynced_leaves_no_error() {
         load(&later, name);
         assert_eq!([sync, rename].map(|call| errno(call(&later, name))), [None, None], "{name}");
     }
+}
+
+/// Its commit would make the write ask again, and a thread that keeps syncing would starve it.
+#[test]
+fn a_sync_with_nothing_to_save_commits_nothing_while_a_write_asks_meta() {
+    let cluster = Cluster::up();
+    let file = File::open(&cluster.client(), "journal");
+    file.write(0, b"first");
+    file.sync();
+    cluster.pause(Kind::Meta.node(0)).unwrap();
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| file.write(5, b"second"));
+        // Too short a time could only make this pass.
+        std::thread::sleep(Duration::from_millis(300));
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let file = &file;
+        scope.spawn(move || {
+            file.sync();
+            sender.send(())
+        });
+        let outcome = receiver.recv_timeout(Duration::from_secs(8));
+        cluster.resume(Kind::Meta.node(0)).unwrap();
+        outcome
+    });
+    assert!(outcome.is_ok(), "the sync waited for meta");
 }

@@ -204,7 +204,9 @@ impl Core {
 
     /// As [`Self::sync`], but an owner commits even if it has written nothing, so that its loss would leave no error.
     pub fn sync_and_tell_meta(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        self.sync_if(inode, state, Owner::needs_commit)
+        // A write that is asking meta would have to ask again after that commit.
+        let must_commit = if state.resuming_writers > 0 { Owner::has_changes } else { Owner::needs_commit };
+        self.sync_if(inode, state, must_commit)
     }
 
     fn sync_if(

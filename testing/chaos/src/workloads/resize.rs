@@ -211,7 +211,7 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
 mod tests {
     use super::*;
     use crate::check::sketch::{Sketch, runs, write};
-    use crate::history::Kind;
+    use crate::history::{Kind, NEVER};
 
     fn reading(sketch: &Sketch, seen: &[(Stamp, u64)]) -> Sketch {
         sketch.and(1, "file", Request::Read { offset: 0, length: 64 }, Reply::Runs(runs(seen)))
@@ -248,7 +248,7 @@ mod tests {
     fn only_the_audit_may_lack_an_unfinished_write_and_only_if_no_other_host_saw_it() {
         let mut sketch = Sketch::default();
         let file = sketch.open(2, "file");
-        sketch.begin(file, write(0, 32, 1));
+        sketch.through(file, write(0, 32, 1), Reply::Failed(libc::ENOTCONN)).end = NEVER - 1;
         assert_eq!(sizing(&sizing(&sketch, 32).then(Sketch::crash), 0).verdict(check), "");
         assert_ne!(sizing(&reading(&sketch, &[(1, 32)]).then(Sketch::crash), 0).verdict(check), "");
         assert_ne!(sizing(&sizing(&sketch, 32), 0).verdict(check), "");

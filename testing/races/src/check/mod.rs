@@ -232,7 +232,7 @@ fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event
 
 fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Event<contents::Step>> {
     let on_file = Vec::from_iter(calls.iter().filter(|call| call.inode == Some(inode)));
-    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file, calls)));
+    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file)));
     let steps = |call: &Call| match (&call.request, &call.answer) {
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
@@ -241,7 +241,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         {
             vec![contents::Step::Peek(at, 0)]
         }
-        _ => contents::steps(call, geometry, doubt(call, &on_file, calls).is_some()),
+        _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
     };
     let mut events = events(calls, steps);
     events.retain_mut(|event| {
@@ -252,7 +252,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
                 |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
             return !(call.is_frail && doubts.iter().any(overlaps));
         }
-        event.is_optional = doubt(call, &on_file, calls).is_some();
+        event.is_optional = doubt(call, &on_file).is_some();
         event.time.end = event.time.end.min(lock_passed_on(call, calls).unwrap_or(Duration::MAX));
         event.time.start <= event.time.end
     });
@@ -261,7 +261,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
 }
 
 /// For a change that may have been lost: from when it was made until its thread was told so.
-fn doubt(change: &Call, on_file: &[&Call], calls: &[Call]) -> Option<Range<Duration>> {
+fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
     use Request::{Allocate, Close, Sync, Truncate};
     let resizes = matches!(change.request, Truncate(_) | Allocate(_));
     if !change.is_frail
