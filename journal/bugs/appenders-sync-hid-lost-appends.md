@@ -13,7 +13,7 @@ A log must not stall behind a checkpoint, so a small append still returns early 
 So are [those that open the log after a loss](new-appenders-sync-hid-lost-appends.md).
 
 **Cost.** Small appends from several hosts are about 14 times slower. `catena bench append --seconds 2` made 481 a second on two mounts and 1,562 on eight, where it had made 7,333 and 19,885
-(one run each, on a busy machine). That wait serves only the case in which a host and the leader die together: with `LATE_AFTER` at zero the speed returns, and the appenders then get `EIO`. A lone appender is as fast as before.
+(one run each, on a busy machine). That wait serves only the case in which a host and the leader die together: with `LATE_AFTER` at zero the speed returns, and the appenders then get `EIO`. One idle appender slows another host's writes of 100 bytes from 15,600 to 120 a second (hidden callers, a busy machine). A lone appender is as fast as before.
 An `open` with `O_APPEND` makes a call to meta, and waits for another host's buffered writes. One request, one reply and a field of the claim are new in protocol 8.
 
 **Test.** `a_host_that_dies_beside_an_appender_has_lost_no_write` in `crates/catena/tests/files/syncs.rs`, the tests named `beside_an_appender_...` and `an_appender_is_told_of_a_loss_that_it_could_not_prevent`

@@ -242,6 +242,7 @@ impl Core {
     fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
         state.following.record_expiry();
+        state.appenders.record_hold_ended();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
             state.end_mode();

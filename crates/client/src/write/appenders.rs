@@ -48,7 +48,7 @@ impl Appenders {
         self.handles -= 1;
     }
 
-    /// Meta has ended the hold, or may have.
+    /// Meta has ended the hold or let the session expire, or may have.
     pub fn record_hold_ended(&mut self) {
         if self.at_meta == AtMeta::Yes {
             self.at_meta = AtMeta::Perhaps;

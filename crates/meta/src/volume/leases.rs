@@ -72,8 +72,7 @@ impl Hold {
     /// Keeps no lease but a write mode. Notices are dropped with the expiry, so nothing is outstanding.
     pub fn expire(&mut self) {
         let mode = if self.mode.epoch().is_some() { self.mode } else { LeaseMode::None };
-        *self =
-            Self { mode, is_appender: self.is_appender, is_new_owner: self.is_new_owner, ..Self::default() };
+        *self = Self { mode, is_new_owner: self.is_new_owner, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {

@@ -78,7 +78,8 @@ impl Volume {
         Ok(())
     }
 
-    /// A new leader may have let the owner buffer before it knew of this appender. A guest cannot be one.
+    /// The owner may have been allowed to buffer while this appender had expired, or before a new leader knew of it. A
+    /// guest cannot be one.
     pub(super) fn reclaim_appender(&mut self, client: ClientId, inode: InodeId, is_appender: bool) {
         let is_appender = is_appender && !is_guest(client);
         self.edit_hold(inode, client, |hold| hold.is_appender = is_appender);

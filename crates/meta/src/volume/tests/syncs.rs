@@ -212,6 +212,17 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
 }
 
 #[test]
+fn an_appender_that_has_expired_holds_up_no_append() {
+    let mut rig = rig_that_stores_sync_states();
+    let (inode, _) = shared_file(&mut rig);
+    rig.call(C, set_appender(inode)).unwrap();
+    expire(&mut rig, C);
+    let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
+    rig.settle();
+    assert!(matches!(rig.answer(call), Some(Ok(Reply::Ordered(_)))));
+}
+
+#[test]
 fn a_large_append_that_had_not_returned_is_no_dropped_write() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", CHUNK);
