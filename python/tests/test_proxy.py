@@ -11,7 +11,9 @@ import socket
 import struct
 import subprocess
 import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import LEASE_SECONDS, MIB, Child, eventually, interpreter, noise
@@ -107,6 +109,30 @@ def test_open_files_outlive_the_proxy_or_give_eio(proxied, home, mounted):
         time.sleep(2)
         assert kept.pread(MIB, 0) == noise(MIB) and proxy_process(proxied) != first
         assert pytest.raises(OSError, deleted.read, 9).value.errno == errno.EIO
+
+
+def test_a_proxy_that_is_terminated_fails_no_read_on_its_way_out(proxied, home, mounted):
+    (mounted[0] / "f").write_bytes(data := noise(MIB))
+    stop = threading.Event()
+
+    def keep_reading(file):
+        while not stop.is_set():
+            assert file.pread(MIB, 0) == data and proxied.listdir(home) == ["f"]
+
+    with proxied.open(f"{home}/f") as file, ThreadPoolExecutor(8) as pool:
+        readers = [pool.submit(keep_reading, file) for _ in range(8)]
+        try:
+            for _ in range(5):
+                ended = os.pidfd_open(proxy := proxy_process(proxied))
+                os.kill(proxy, signal.SIGTERM)
+                assert select.select([ended], [], [], 60)[0]
+                os.close(ended)
+                assert file.pread(MIB, 0) == data
+        finally:
+            stop.set()
+        for reader in readers:
+            reader.result()
+        assert file._handle().is_proxied
 
 
 def test_a_paused_proxy_gives_nothing_stale(proxied, home, mounted):

@@ -111,6 +111,14 @@ impl ProxyClient {
             broken += u32::from(idle.is_none());
             let exchange = |mut connection: Connection| Ok((connection.exchange(request)?, connection));
             match idle.map_or_else(|| self.dial(), Ok).and_then(exchange) {
+                // The proxy has shut its client down, and is about to exit.
+                Ok((Some(Reply::Failed { errno, .. }), connection)) if errno == Error::stopped().errno() => {
+                    if let Some(idle) = &mut *self.idle.lock() {
+                        idle.push(connection);
+                    }
+                    interrupt::check()?;
+                    std::thread::sleep(RETRY_PAUSE);
+                }
                 Ok((reply, mut connection)) => {
                     let outcome = match reply {
                         None => Err(Errno::INTR.into()),
