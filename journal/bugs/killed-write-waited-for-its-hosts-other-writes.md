@@ -8,6 +8,7 @@
 that of the writer's own host. That host could not release its mode while the other write was in flight.
 
 **Fix.** The host first stops new calls from using its mode, and meta then waits only for the other hosts. A write that is already in flight is no later call.
+Whoever is giving up that mode then finishes doing so, even if it is killed too.
 The killed write [still waits](waiting-callers-cannot-be-killed.md) for other hosts' writes in flight.
 
 **Test.** `an_interrupted_write_does_not_wait_for_its_hosts_other_writes` in `crates/catena/tests/files/progress.rs`.

@@ -16,7 +16,7 @@ use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::await_last_part;
-use crate::{Error, Result, locks};
+use crate::{Error, Result, interrupt, locks};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
@@ -151,7 +151,11 @@ impl Core {
         inode.wait_while(state, |state| state.is_giving_up_mode)?;
         state.is_giving_up_mode = true;
         inode.changed.notify_all();
-        let outcome = self.flush_and_end_mode(inode, state, then);
+        let mut outcome = self.flush_and_end_mode(inode, state, then);
+        // A failed write may have returned meanwhile, so no later call may use this mode.
+        if outcome.is_err() && state.shared.in_doubt {
+            outcome = interrupt::shielded(|| self.flush_and_end_mode(inode, state, then));
+        }
         state.is_giving_up_mode = false;
         inode.changed.notify_all();
         outcome.map(|()| Release { mode: true, ..state.release(inode.id) })
