@@ -345,6 +345,19 @@ def work_in_a_moved_directory(lab):
     os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
 
 
+def test_a_mount_survives_a_crash_after_it_has_followed_a_move_to_a_long_name(lab):
+    lab.up(servers=1)
+    here, there = lab.paths("job")
+    there.mkdir()
+    lab.path(1, "finished").mkdir()
+    os.chdir(here)
+    # The directory's record then needs a larger block than any before, so the recovery table must grow.
+    there.rename(lab.path(1, "finished") / ("x" * 255))
+    write_file("file", b"data")
+    lab.crash("mount-0")
+    expect(attempt(read_file, "file") == b"data", "the mount has ended")
+
+
 def test_a_working_directory_follows_another_hosts_move(lab):
     lab.up()
     work_in_a_moved_directory(lab)

@@ -159,10 +159,13 @@ impl Mover {
             self.listed_name(self.nodes.inode(node), parent)?
         };
         let names = self.names_above(parent)?;
-        without_descriptors(|| self.look_up(node, parent, &names, name, is_name_taken))
+        let dentry = without_descriptors(|| self.look_up(node, parent, &names, name, is_name_taken))?;
+        // Saving the node can need the recovery table's descriptor.
+        self.nodes.end_move(node, dentry, !is_name_taken);
+        Ok(())
     }
 
-    /// Has the kernel find `node` as `name` in `parent`, which `names` lead to.
+    /// Has the kernel find `node` as `name` in `parent`, which `names` lead to. Returns the node's new dentry.
     fn look_up(
         &self,
         node: u64,
@@ -170,7 +173,7 @@ impl Mover {
         names: &[Vec<u8>],
         name: Vec<u8>,
         is_name_taken: bool,
-    ) -> Result<()> {
+    ) -> Result<Dentry> {
         let thread = rustix::thread::gettid().as_raw_pid() as u32;
         *self.current.lock() =
             Some(Move { thread, node, parent, name: name.clone(), has_arrived: false, returned_for: None });
@@ -178,12 +181,12 @@ impl Mover {
         let Move { has_arrived, returned_for, .. } = self.current.lock().take().expect("it was just set");
         let directory =
             moved.map_err(|errno| if errno == Errno::NOENT && has_arrived { Errno::STALE } else { errno })?;
-        self.nodes.end_move(node, returned_for.ok_or(Errno::XDEV)?, !is_name_taken);
+        let dentry = returned_for.ok_or(Errno::XDEV)?;
         if is_name_taken {
             // The kernel drops the name, so that `getcwd` fails instead of showing it.
             let _ = open_child(&directory, &name);
         }
-        Ok(())
+        Ok(dentry)
     }
 
     /// Returns `false` if it is worth trying again later.
@@ -207,7 +210,7 @@ impl Mover {
 
 /// Runs `work` on a thread that does not share this process's descriptors. A thread that waits for an answer from this
 /// process cannot be killed. If it kept `/dev/fuse` open, killing the mount would hang every call on it for ever.
-fn without_descriptors(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+fn without_descriptors<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let run = || {
         // SAFETY: only this new thread's copy of the table loses the descriptors, and `work` uses none but those that it
         // opens itself. Before Linux 5.9 the call just fails.
