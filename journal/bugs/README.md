@@ -88,6 +88,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
+| [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |

@@ -43,6 +43,12 @@ fn some_hundreds_of_outages_pass_and_take_every_path_of_theirs() {
     assert!(untaken.is_empty(), "never reached: {untaken:?}");
 }
 
+/// The one drive that has lost nothing takes over from two that have lost a write, and then hangs.
+#[test]
+fn a_joiner_that_replaces_a_hung_member_before_it_has_caught_up_is_unproven() {
+    assert_eq!(run(FIRST_OUTAGE_SEED + 2935, false).err(), None);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     assert_eq!(campaign(0..20, 1).trace_hash, campaign(0..20, 3).trace_hash);

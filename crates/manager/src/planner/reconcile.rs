@@ -20,6 +20,7 @@
 //! drives serves reads.
 
 use catena_types::TargetId;
+use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
 
 use super::Planner;
@@ -31,10 +32,13 @@ const MIN_WAIT_LEASES: u32 = 5;
 impl Planner {
     /// Whether the chain is unproven once `successor` is its only member.
     pub(super) fn is_unproven_under(&self, chain: &ChainRecord, successor: TargetId) -> bool {
-        let is_joiner = chain
-            .joiner
-            .is_some_and(|(joiner, _)| self.fleet.is_serving(joiner) && joiner.target == successor);
-        // A joiner that takes over has all that the members have, and they are still running.
+        let is_joiner = chain.joiner.is_some_and(|(joiner, _)| {
+            self.fleet.is_serving(joiner)
+                && joiner.target == successor
+                && self.fleet.has_noted(joiner, chain, Note::Ahead)
+        });
+        // A joiner that is ahead has all that the members have, and they are still running. One that takes over as the
+        // heir of a hung member may have copied nothing yet.
         let is_continued =
             is_joiner && !chain.is_suspect && chain.members.iter().any(|&it| self.fleet.is_serving(it));
         !self.is_proven(chain, successor) && !is_continued && !Bug::LoneSurvivorTrusted.is_on()
