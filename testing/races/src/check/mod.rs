@@ -270,7 +270,7 @@ fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
     {
         return None;
     }
-    let mut later =
+    let later =
         on_file.iter().filter(|call| call.thread == change.thread && call.time.start >= change.time.start);
     // Once a write has failed, so does every truncate through its descriptor. That says nothing about later writes.
     let earlier = on_file.iter().filter(|it| it.thread == change.thread && it.time.start < change.time.start);
@@ -279,6 +279,9 @@ fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
     let tells = |call: &Call| {
         call.errno() == Some(libc::EIO) && !(follows_failure && matches!(call.request, Truncate(_)))
     };
-    let word = later.find(|call| tells(call) || matches!(call.request, Sync | Close))?;
-    word.errno().map(|_| change.time.start..word.time.end)
+    let mut words = later.filter(|call| tells(call) || matches!(call.request, Sync | Close));
+    let word = words.next().filter(|word| word.errno().is_some())?;
+    // A kill drops nothing. The change may stay buffered, and be lost only later.
+    let next = words.find(|next| word.was_killed && !next.was_killed).filter(|next| next.errno().is_some());
+    Some(change.time.start..next.unwrap_or(word).time.end)
 }

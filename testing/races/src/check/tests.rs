@@ -107,6 +107,23 @@ fn an_appenders_sync_covers_other_hosts_appends() {
 }
 
 #[test]
+fn a_killed_callers_write_that_its_own_host_has_read_may_be_lost_only_if_its_sync_fails() {
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let failed = || Answer::Failed(libc::EIO);
+    let history = |was_killed, synced| {
+        [
+            frail(Call { was_killed, answer: failed(), ..write(0, 0..1, 0, 1..3) }),
+            frail(read(2..3, &[1, 2])),
+            frail(call(0, 4..5, Request::Sync, synced)),
+            read(6..7, &[]),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(true, failed())));
+    assert!(!is_explained(SMALL, &history(true, Answer::Done)));
+    assert!(!is_explained(SMALL, &history(false, failed())));
+}
+
+#[test]
 fn emptying_a_file_clears_its_loss() {
     let may_report = |truncate| {
         let lost = Call { is_frail: true, ..write(0, 0..1, 0, 1..3) };
