@@ -15,8 +15,10 @@ A truncate that leaves a drop unfinished takes ownership before it returns.
 
 **What remains.** `msync`, `fsync` and `close` are enough in all of these cases.
 
-- A host that is cut off until its lease ends must drop its pages, and so answer their write-backs. Holding them would keep stale pages readable,
-  and failing them would lose the stores. Going around them does not help: a drop waits for a page's write-back before it unmaps the page, so the host's other mappings would keep it.
+- A host that is cut off until its lease ends must drop its pages, and so answer their write-backs. Failing them would lose the stores.
+  Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited, and with one modified page so did a load through another mapping, because a drop
+  unmaps a page before it locks it. But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too.
+  That trades one stale read for another, so it was not kept.
 - The answer is also given after 20 s, and under a meta leader of the last release. A new leader does not know which requests were to go first.
 - If two hosts have stores at once, one's `munmap` can return before the other's drop has ended. Until then, a *mapping* there can show the old bytes.
 

@@ -23,6 +23,10 @@ A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size coul
 if the file has grown further. Not following on a host that also writes would bring back [a false end of file](false-end-of-file-at-the-remembered-size.md), which is worse than an error.
 An old size could be forgotten if it were raised under the kernel's inode lock, but no notification takes that lock without also dropping the file's name.
 
+A hidden caller's `read` that stalls for over 5 s can also give `EINTR`, if as many pages as it fills are written back unchanged meanwhile, from any mapping on the host.
+The mount cannot tell it from [a read into those pages](read-into-a-mapping-loses-the-bytes.md), whose bytes would be lost.
+`test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file` in `testing/regressions/test_mapped_stores.py` is expected to fail.
+
 **Test.** `test_hosts_that_follow_a_file_can_write_its_slices_in_any_order`, `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because
 it needs two renames inside one call.

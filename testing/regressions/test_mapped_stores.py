@@ -510,6 +510,22 @@ def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
     expect(read.outcome() == MIB and buffer.raw == b"s" * MIB, f"the read gives {read.outcome()}")
 
 
+@known_issue("valid-calls-fail-with-no-fault", sometimes=True)
+def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(lab):
+    start_for(lab, "hidden")
+    write_file(lab.path(1, "source"), b"s" * PAGE)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, PAGE)
+    array, buffer = Mapping(target, PAGE), ctypes.create_string_buffer(PAGE)
+    array.store(0, bytes(PAGE))
+    lab.each("pause", *lab.servers())
+    read = in_thread(lambda: checked(libc.pread(source, ctypes.addressof(buffer), PAGE, 0)))
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
+    in_thread(array.sync).has_ended(6)
+    lab.each("resume", *lab.servers())
+    expect(read.outcome() == PAGE, f"the read gives {read.outcome()}")
+
+
 @known_issue("read-into-a-mapping-loses-the-bytes")
 def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab):
     lab.up(mounts=3)  # The third mount stands for that file system.
