@@ -24,7 +24,7 @@ A host with a cached or owned lease needs no announcements. It says that it foll
 Meta tells a writer, with its lease, whether another host follows. A new follower waits until each writer has answered a query, after which that writer announces.
 A host that has closed the file says so in its next answer, and the writers then stop.
 
-Meta runs one round of notices at a time, for all the announcements that came before it. A truncate is announced too, so that it cannot return while a follower is
+Meta runs one round of notices at a time, for all the announcements that came before it, and none for a write inside the size that every follower has. A truncate is announced too, so that it cannot return while a follower is
 still about to apply an older, larger size. Two hosts that truncate at once would then wait for each other, so a follower waits only 20 ms for its own truncate, and raises the size again after it.
 
 ## Who follows

@@ -126,7 +126,8 @@ impl Core {
             return;
         }
         let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));
-        match self.ask_for_info(inode, state, Operation::AnnounceSize { inode: inode.id }, None) {
+        let operation = Operation::AnnounceSize { inode: inode.id, end: end.map(|_| announced.1) };
+        match self.ask_for_info(inode, state, operation, None) {
             Ok(_) => state.following.announced = state.following.announced.max(announced),
             Err(error) if error.is_unsupported() => state.following.is_followed = false,
             Err(error) => tracing::debug!(inode = %inode.id, "a new size was not announced: {error}"),

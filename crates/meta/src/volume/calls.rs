@@ -270,8 +270,8 @@ impl Volume {
                 self.follow(*inode, client)?;
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
-            Operation::AnnounceSize { inode } => {
-                self.announce_size(waiter, *inode)?;
+            Operation::AnnounceSize { inode, end } => {
+                self.announce_size(waiter, *inode, *end)?;
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
             Operation::Locate { inode, bytes } => {

@@ -2,7 +2,7 @@
 //!
 //! A client that has changed the size of a followed file *announces* that before its call returns. Meta tells the
 //! followers in a *round*, and answers once each has raised its kernel's size or has expired. One round serves all the
-//! announcements that came before it.
+//! announcements that came before it. A write inside the size that every follower has needs no round.
 //!
 //! Invariants:
 //! - A writer skips its announcements only after an inode's information has said that no other client follows.
@@ -24,8 +24,8 @@ use super::{Attempt, AttemptError, Volume};
 /// One file's followers.
 #[derive(Debug, Default)]
 pub struct Followers {
-    /// Never empty. Each has the latest serial at the time when it last said that it follows.
-    clients: BTreeMap<ClientId, Serial>,
+    /// Never empty.
+    clients: BTreeMap<ClientId, Follower>,
     /// The writers that know that another client follows, and the queries that will tell the rest.
     informed: BTreeSet<ClientId>,
     queries: BTreeMap<ClientId, Serial>,
@@ -37,9 +37,19 @@ pub struct Followers {
     announcers: BTreeSet<ClientId>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Follower {
+    /// The latest serial at the time when it last said that it follows.
+    since: Serial,
+    /// Its kernel has at least this size, or gets it before the `open` that made it a follower returns.
+    size: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Round {
     serial: Serial,
+    /// The file has had at least this size since the round began.
+    size: u64,
     /// A lone announcer is not told of its own change.
     skipped: Option<ClientId>,
 }
@@ -55,9 +65,26 @@ impl Volume {
         self.sessions.is_any_unreclaimed() && inode < self.first_own_inode
     }
 
-    /// For a client that holds the inode.
+    fn published_size(&self, inode: InodeId) -> u64 {
+        self.tree.file(inode).map_or(0, |file| file.record.size)
+    }
+
+    /// For a client that holds the inode, and has missed no change to its size or is about to fetch it.
     pub(super) fn add_follower(&mut self, inode: InodeId, client: ClientId) {
-        self.followers.entry(inode).or_default().clients.insert(client, Serial(self.serial));
+        self.add_follower_with_size(inode, client, self.published_size(inode));
+    }
+
+    /// `size` counts only if the client was no follower before.
+    pub(super) fn add_follower_with_size(&mut self, inode: InodeId, client: ClientId, size: u64) {
+        let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
+        followers.clients.entry(client).or_insert(Follower { since, size }).since = since;
+    }
+
+    /// The file is being cut to `size`, which any follower's kernel may adopt.
+    pub(super) fn cut_followed_sizes(&mut self, inode: InodeId, size: u64) {
+        let Some(followers) = self.followers.get_mut(&inode) else { return };
+        followers.round.size = followers.round.size.min(size);
+        followers.clients.values_mut().for_each(|it| it.size = it.size.min(size));
     }
 
     /// Succeeds once every later change to the size will be announced to `client`.
@@ -92,15 +119,17 @@ impl Volume {
         }
     }
 
-    /// Succeeds once every other follower has answered a round that began after the call arrived.
-    pub(super) fn announce_size(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
+    /// Succeeds once every other follower has answered a round that began after the call arrived, or has the size `end`.
+    pub(super) fn announce_size(&mut self, waiter: &Waiter, inode: InodeId, end: Option<u64>) -> Attempt {
         let client = waiter.client;
+        let must_be_told =
+            |(&other, it): (&ClientId, &Follower)| other != client && end.is_none_or(|end| it.size < end);
         if self.may_have_unknown_followers(inode) {
             return Err(AttemptError::Wait(inode));
-        } else if !self.is_followed(inode, client) {
+        } else if !self.followers.get(&inode).is_some_and(|it| it.clients.iter().any(must_be_told)) {
             return Ok(());
         }
-        let serial = self.next_serial();
+        let (serial, size) = (self.next_serial(), self.published_size(inode));
         let followers = self.followers.entry(inode).or_default();
         if followers.awaited.is_empty() {
             followers.finished = followers.round;
@@ -112,7 +141,7 @@ impl Volume {
         followers.announcers.insert(client);
         if followers.awaited.is_empty() {
             let skipped = (std::mem::take(&mut followers.announcers).len() == 1).then_some(client);
-            followers.round = Round { serial, skipped };
+            followers.round = Round { serial, size, skipped };
             let told = followers.clients.keys().copied().filter(|&it| Some(it) != skipped);
             Vec::from_iter(told).into_iter().for_each(|it| self.tell_of_size(inode, it, serial));
         }
@@ -127,11 +156,14 @@ impl Volume {
     }
 
     pub(super) fn confirm_size(&mut self, inode: InodeId, client: ClientId, query: Serial, follows: bool) {
-        let Some(followers) = self.followers.get(&inode).filter(|it| it.round.serial <= query) else {
+        let Some(followers) = self.followers.get_mut(&inode).filter(|it| it.round.serial <= query) else {
             return;
         };
+        if let Some(follower) = followers.clients.get_mut(&client).filter(|_| follows) {
+            follower.size = follower.size.max(followers.round.size);
+        }
         // The client may have opened the file again since it answered.
-        if !follows && followers.clients.get(&client).is_some_and(|&since| since < query) {
+        if !follows && followers.clients.get(&client).is_some_and(|it| it.since < query) {
             self.remove_follower(inode, client);
         } else {
             self.stop_awaiting_size(inode, client);
@@ -179,7 +211,7 @@ impl Volume {
             return;
         };
         let is_awaited = followers.awaited.contains(&predecessor);
-        self.add_follower(inode, successor);
+        self.add_follower_with_size(inode, successor, 0);
         if is_awaited {
             let told_at =
                 [predecessor, successor].map(|it| self.session(it).size_notices.get(&inode).copied());

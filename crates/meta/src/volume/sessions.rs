@@ -478,7 +478,7 @@ impl Volume {
             self.suspect_writer(claim.inode, client);
         }
         if claim.follows {
-            self.add_follower(claim.inode, client);
+            self.add_follower_with_size(claim.inode, client, 0);
         } else {
             self.remove_follower(claim.inode, client);
         }

@@ -278,6 +278,7 @@ impl Volume {
         if size == 0 {
             self.forget_dropped_writes(inode);
         }
+        self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);
         self.truncate(inode, size);
         if !self.tree.inodes[&inode].record.lost().is_empty() {

@@ -766,6 +766,8 @@ pub enum Operation {
     AnnounceSize {
         /// The file whose size the caller has changed.
         inode: InodeId,
+        /// A size that is enough for the caller. Nobody is told if every follower has it already.
+        end: Option<u64>,
     },
     /// Answers a [`Notice::SizeChanged`].
     ConfirmSize {

@@ -246,7 +246,7 @@ fn a_guest_cannot_hold_up_a_growing_write_by_succeeding_itself() {
         withdraw: false,
     };
     rig.post_as_guest(Request::Call(call));
-    let (announcement, mut guest) = (rig.send(B, Operation::AnnounceSize { inode }), A);
+    let (announcement, mut guest) = (rig.send(B, Operation::AnnounceSize { inode, end: None }), A);
     let waited = rig.wait_beside(announcement, |rig| {
         let successor = ClientId(guest.0 + 1000);
         let answer = rig.post_as_guest(Request::Join(Join {

@@ -36,7 +36,8 @@ fn a_new_follower_waits_until_the_writer_knows_of_it() {
 fn an_announcement_waits_for_a_round_that_began_after_it() {
     let mut rig = Rig::new();
     let inode = followed_file(&mut rig).inode;
-    let [first, second, third] = [A, A, C].map(|it| rig.send(it, Operation::AnnounceSize { inode }));
+    let [first, second, third] =
+        [A, A, C].map(|it| rig.send(it, Operation::AnnounceSize { inode, end: None }));
     assert!(rig.answer(first).is_none());
     confirm(&mut rig, B, true);
     assert!(info(rig.answer(first).unwrap()).is_followed);
@@ -49,7 +50,7 @@ fn an_announcement_waits_for_a_round_that_began_after_it() {
 fn a_follower_that_has_opened_the_file_again_outlasts_its_late_answer() {
     let mut rig = Rig::new();
     let inode = followed_file(&mut rig).inode;
-    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    let announcement = rig.send(A, Operation::AnnounceSize { inode, end: None });
     rig.info(B, Operation::FollowSize { inode });
     confirm(&mut rig, B, false);
     assert!(info(rig.answer(announcement).unwrap()).is_followed);
@@ -60,7 +61,7 @@ fn a_silent_follower_is_waited_for_until_it_expires() {
     let mut rig = Rig::new();
     let inode = followed_file(&mut rig).inode;
     rig.peer(B).behaviour = Behaviour::Silent;
-    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    let announcement = rig.send(A, Operation::AnnounceSize { inode, end: None });
     assert!(rig.wait(announcement, LEASE_EXPIRES_AFTER / 2).is_none());
     assert!(!info(rig.wait(announcement, LEASE_EXPIRES_AFTER).unwrap()).is_followed);
 }
@@ -76,10 +77,35 @@ fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
     rig.fail_over();
     rig.rejoin(A, claim(mode(&owned), false));
     rig.rejoin(C, vec![]);
-    let announcement = rig.send(A, Operation::AnnounceSize { inode });
+    let announcement = rig.send(A, Operation::AnnounceSize { inode, end: None });
     rig.rejoin(B, claim(LeaseMode::None, true));
     rig.peer(B).behaviour = Behaviour::Manual;
     assert!(rig.answer(announcement).is_none());
     confirm(&mut rig, B, true);
     assert!(rig.answer(announcement).is_some());
+}
+
+#[test]
+fn a_write_inside_the_size_that_the_followers_have_waits_for_none_of_them() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.info(B, Operation::FollowSize { inode });
+    let is_told = |rig: &mut Rig, end| {
+        rig.notices(B);
+        rig.peer(B).behaviour = Behaviour::Manual;
+        let announcement = rig.send(A, Operation::AnnounceSize { inode, end: Some(end) });
+        let waits = rig.wait(announcement, 2 * TICK).is_none();
+        if waits {
+            confirm(rig, B, true);
+        }
+        rig.peer(B).behaviour = Behaviour::Cooperative;
+        waits
+    };
+    assert!(!is_told(&mut rig, CHUNK));
+    // Another client has extended the file, and has yet to announce that.
+    rig.call(C, truncate(inode, 2 * CHUNK)).unwrap();
+    assert_eq!([CHUNK + 1, 2 * CHUNK, 3 * CHUNK].map(|end| is_told(&mut rig, end)), [true, false, true]);
+    rig.call(C, truncate(inode, 0)).unwrap();
+    rig.call(C, truncate(inode, 2 * CHUNK)).unwrap();
+    assert!(is_told(&mut rig, CHUNK));
 }

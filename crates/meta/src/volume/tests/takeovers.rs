@@ -241,7 +241,7 @@ fn a_successor_is_told_only_of_the_sizes_that_it_claims_to_follow() {
         rig.info(A, Operation::FollowSize { inode });
     }
     let floor = rig.begin_takeover(SUCCESSOR, &[A]);
-    let announcements = files.map(|inode| rig.send(B, Operation::AnnounceSize { inode }));
+    let announcements = files.map(|inode| rig.send(B, Operation::AnnounceSize { inode, end: None }));
     let claims = vec![Claim { follows: true, ..open(files[0], false) }, open(files[1], false)];
     rig.join(SUCCESSOR, Some(floor), claims);
     rig.peer(SUCCESSOR).behaviour = Behaviour::Manual;
