@@ -21,8 +21,9 @@ Recalls wait until the truncate has returned and the drop has ended. Wherever a 
 killed too, and for a moment after a whole machine thaws. Going around stops at about a hundred modified pages. With more, a mapping can be stale until its host's truncate returns if:
 
 - two hosts that both have modified pages truncate the file at once;
-- the truncate is a hidden caller's and is refused, or takes over 15 s, or the meta leader is of the last release;
-- another host's recall has waited 0.25 s before the truncate is ready to be sent, as when it must first apply earlier write-backs.
+- the truncate takes over 15 s, or the meta leader is of the last release;
+- the host does not own the file, and the truncate is refused, or must first apply earlier write-backs;
+- a read on the same host gets a lease while the truncate is on its way to meta, and that lease's recall overtakes the reply.
 
 **Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`. Its case with a frozen
 supervisor is expected to fail. `test_a_mapping_is_current_while_its_host_truncates_the_file` in `testing/regressions/test_mapped_stores.py` shows the truncate.

@@ -169,7 +169,13 @@ impl Client {
     /// `serve` makes of the truncate, so no lease waits long for one.
     pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
         let Ok(inode) = self.core.inode(inode) else { return serve() };
-        inode.state.lock().pages.truncates += 1;
+        let mut state = inode.state.lock();
+        state.pages.truncates += 1;
+        // Any other host may need its lease to go back before it can apply earlier write-backs.
+        if state.owner.is_some() {
+            state.keep_lease_for_truncate();
+        }
+        drop(state);
         let outcome = serve();
         if !inode.state.lock().covers_pages() {
             self.core.own_for_write_backs(&inode);
