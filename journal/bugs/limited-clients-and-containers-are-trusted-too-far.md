@@ -14,7 +14,7 @@ credentials, and meta sweeps the volume every two seconds. So an honest client w
 never refused, so neither replication nor repair is affected.
 
 The limit is not exact: the client can write for up to two seconds more, and chunks with made-up identifiers are never swept. A volume with no quota has no limit.
-Fences and tombstones, which take a few dozen bytes of the index each, are [limited only for the whole drive](../hostile-writers.md#the-index).
+Fences and tombstones are not counted, and [limited credentials cannot make them](limited-writer-filled-the-indexes.md).
 
 **Cost.** A drive that an earlier release has used reads all its index's records once when it opens. The index's summary, meta's log (at format level 4), heartbeats and
 grants have new fields. An honest limited client waits until the quota is raised if it writes three times the quota in one burst, to a file that it had

@@ -41,7 +41,9 @@ impl Relay {
         write: Option<RelayedWrite>,
     ) -> Response {
         self.check(scope, write.as_ref().map(|relayed| relayed.write.chunk))?;
-        if write.is_some() && scope.is_limited() && term.is_overfull.load(Ordering::Relaxed) {
+        if write.as_ref().is_some_and(|relayed| !scope.may_send(&relayed.write)) {
+            return Err(Error::Forbidden);
+        } else if write.is_some() && scope.is_limited() && term.is_overfull.load(Ordering::Relaxed) {
             return Ok(Reply::Relayed(Some(storage::Response::Refused(Refusal::Busy))));
         }
         self.run(move || {

@@ -205,12 +205,11 @@ impl Server {
             Operation::Delete | Operation::Fence => Patch::EMPTY,
         };
         // Checked here, because a write that is relayed reaches the head under this server's own credentials.
-        if !lane.peer().scope.may_write(VolumeId::of(write.chunk.inode)) {
+        if !lane.peer().scope.may_send(&write) {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
         // Not an error, because the excess may be garbage that is about to be deleted.
         if lane.peer().scope.is_limited()
-            && matches!(write.operation, Operation::Patch { .. })
             && self.overfull_volumes.lock().contains(&write.chunk.inode.volume_number())
         {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Busy));

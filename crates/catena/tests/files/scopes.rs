@@ -255,7 +255,8 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
                     Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
                 let checksums = Payload::checksummed(0, bytes.into()).checksums().into();
                 let request = storage::Request::Write { route, write, checksums };
-                assert_eq!(is_allowed(&mut lane, &request, bytes).unwrap(), volume == 2, "{request:?}");
+                let is_own_patch = volume == 2 && operation == patch;
+                assert_eq!(is_allowed(&mut lane, &request, bytes).unwrap(), is_own_patch, "{request:?}");
             }
         }
     }
@@ -566,5 +567,23 @@ fn bytes_that_were_truncated_away_do_not_keep_a_limited_writer_waiting() {
         assert_eq!(client.read(handle, 0, &mut found).unwrap(), found.len());
         assert_eq!(found[..], [&data[..3], b"\0\0end"].concat());
         client.release(handle).unwrap();
+    }
+}
+
+#[test]
+fn a_limited_writer_cannot_fill_the_drives_indexes_with_fences_and_tombstones() {
+    use catena_types::Operation::{Delete, Fence};
+    let site = Site::up();
+    let (raw, (chain, chunk)) = (site.raw(&["--write=2"]), site.chunks()[2].clone());
+    let (session, (mut lane, route)) = (raw.join(VolumeId(2)), raw.lane(&chain, 0));
+    let inode = VolumeId(2).inode(1 << 40);
+    for (chunk, operation) in [(ChunkId::fence_of(inode), Fence), (ChunkId { inode, ..chunk }, Delete)] {
+        let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
+        let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
+        let direct = storage::Request::Write { route, write, checksums: Default::default() };
+        assert!(!is_allowed(&mut lane, &direct, b"").unwrap(), "{operation:?} was stored");
+        let write =
+            Some(meta::RelayedWrite { write, checksums: Default::default(), bytes: Default::default() });
+        assert_eq!(session.ask(meta::Request::Relay { route, write }), Err(Error::Forbidden));
     }
 }

@@ -4,6 +4,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use catena_types::{Operation, Write};
+
 use crate::meta::VolumeId;
 
 const MAX_LISTED: usize = 32;
@@ -45,6 +47,13 @@ impl Scope {
     /// Whether the volume is listed for writing.
     pub fn may_write(&self, volume: VolumeId) -> bool {
         self.write.contains(volume)
+    }
+
+    /// Whether the holder may send this to a chain. No client needs to fence or delete, and no quota counts the fences and
+    /// tombstones that it would leave in the drives' indexes.
+    pub fn may_send(&self, write: &Write) -> bool {
+        self.may_write(VolumeId::of(write.chunk.inode))
+            && (!self.is_limited() || matches!(write.operation, Operation::Patch { .. }))
     }
 
     /// Whether there is any volume that the holder may not write.
