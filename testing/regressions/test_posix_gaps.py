@@ -83,6 +83,18 @@ def test_space_that_fallocate_set_aside_past_the_end_can_be_given_back(lab, call
     expect(outcome == 0, f"beside a file of 1 MiB, reserving 32 of 40 MiB gives {outcome!r}")
 
 
+@known_issue("punched-chunks-still-count")
+def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
+    lab.up(mounts=1)
+    lab.admin("quota", "--bytes", "40M")
+    write_file(lab.path(0, "log"), bytes(32 * MIB))
+    descriptor = os.open(lab.path(0, "log"), os.O_WRONLY)
+    assert allocate(descriptor, 0, 28, PUNCH_HOLE | KEEP_SIZE) == 0
+    os.close(descriptor)
+    outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
+    expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
+
+
 def fill(path):
     """Writes until there is no more room, and returns how many MiB that took."""
     descriptor, mib = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_SYNC), 0
