@@ -11,7 +11,7 @@
 //! Every client with limited credentials is a guest in some volume, if only to pass through it. So that one cannot keep
 //! the others out or fill meta's memory, guests' sessions and holds are also counted for each credentials file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{ClientId, Moment};
 use catena_wire::CredentialsId;
@@ -50,6 +50,7 @@ pub struct SessionCounts {
 #[derive(Clone, Copy, Debug, Default)]
 struct GuestCounts {
     sessions: [usize; CLASSES],
+    /// With the claims of unfinished joins, and the notices that have not been acknowledged.
     holds: usize,
 }
 
@@ -78,6 +79,7 @@ impl Volume {
                 let class = class(join.client);
                 let free = MAX_SESSIONS[class].saturating_sub(counts.all[class]);
                 own.sessions[class] >= SESSIONS_FOR_EACH_FREE * free
+                    || has_all_holds && !join.claims.is_empty()
             }
             // Calls wait for the claims of a session that this leader has inherited.
             Request::Join(join) => {
@@ -105,7 +107,8 @@ impl Volume {
         for (&client, session) in self.sessions.iter() {
             if let Some(counts) = session.credentials.map(|id| guests.entry(id).or_default()) {
                 counts.sessions[class(client)] += 1;
-                counts.holds += session.held.len();
+                let claimed = session.joining.as_ref().map_or(0, BTreeSet::len);
+                counts.holds += session.held.len().max(claimed) + session.notices.len();
             }
         }
         self.sessions.counts.guests = guests;

@@ -24,7 +24,7 @@ use super::{Attempt, AttemptError, Volume};
 /// One file's followers.
 #[derive(Debug, Default)]
 pub struct Followers {
-    /// Never empty.
+    /// Empty only until the calls that waited for the last follower have been attempted.
     clients: BTreeMap<ClientId, Follower>,
     /// The writers that know that another client follows, and the queries that will tell the rest.
     informed: BTreeSet<ClientId>,
@@ -187,10 +187,21 @@ impl Volume {
         followers.clients.remove(&client);
         let mut left = followers.clients.keys();
         match (left.next(), left.next()) {
+            // The round is over. The calls that waited for it must see that, even if the same request follows the file again.
+            (None, _) if self.waiters.on(inode).is_some() => {
+                *followers = Followers { round: followers.round, ..Followers::default() };
+                self.waiters.wake(inode);
+            }
             (None, _) => _ = self.followers.remove(&inode),
             // It may now be told that nobody else follows.
             (Some(last), None) => _ = (followers.informed.remove(last), followers.queries.remove(last)),
             _ => {}
+        }
+    }
+
+    pub(super) fn forget_if_unfollowed(&mut self, inode: InodeId) {
+        if self.followers.get(&inode).is_some_and(|it| it.clients.is_empty()) {
+            self.followers.remove(&inode);
         }
     }
 

@@ -240,17 +240,19 @@ impl Volume {
     }
 
     /// Reminds the holders of unlinked inodes to release them. A client may not know of its hold, if the
-    /// reply that made the hold was lost or overtaken.
+    /// reply that made the hold was lost or overtaken. One that has yet to acknowledge some notice is reminded later.
     pub(super) fn remind_of_orphans(&mut self) {
         if self.now.moment - self.cleanup.reminded < REMINDER_INTERVAL {
             return;
         }
         self.cleanup.reminded = self.now.moment;
         let holds = |&inode: &InodeId| self.leases.holders(inode).map(move |client| (inode, client));
-        for (inode, client) in self.tree.orphans.iter().flat_map(holds).collect::<Vec<_>>() {
-            if !self.tree.is_expired(client) {
-                self.tell_unlinked(inode, client);
-            }
+        let is_listening = |&(_, client): &(InodeId, ClientId)| {
+            !self.tree.is_expired(client)
+                && self.sessions.get(&client).is_some_and(|it| it.notices.is_empty())
+        };
+        for (inode, client) in Vec::from_iter(self.tree.orphans.iter().flat_map(holds).filter(is_listening)) {
+            self.tell_unlinked(inode, client);
         }
     }
 

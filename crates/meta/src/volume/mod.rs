@@ -422,6 +422,7 @@ impl Volume {
                     self.attempt(waiter, None);
                     (self.on_progress.0)();
                 }
+                self.forget_if_unfollowed(inode);
                 if self.backlogs.is_pending(inode) {
                     self.backlogs.schedule(inode);
                 }

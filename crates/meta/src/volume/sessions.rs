@@ -70,7 +70,7 @@ pub struct Session {
     renewable_at: Gate,
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
-    notices: VecDeque<(Gate, Notice)>,
+    pub(super) notices: VecDeque<(Gate, Notice)>,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
@@ -240,7 +240,11 @@ impl Volume {
         if is_new {
             self.open_session(client)?;
         }
-        if is_new || self.sessions.get(&client).is_some_and(|session| session.joining.is_some()) {
+        // A session that stays expired must inherit no waits, since it cannot expire again to end them.
+        let may_inherit = |session: &Session| {
+            session.joining.is_some() && (floor == Some(session.floor) || !self.tree.is_expired(client))
+        };
+        if is_new || self.sessions.get(&client).is_some_and(may_inherit) {
             predecessors.into_iter().for_each(|predecessor| self.take_over(predecessor, client));
         }
         self.sessions.get(&client).ok_or(Error::SessionEnded)?;

@@ -295,3 +295,78 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
     let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
     assert_eq!(rig.call(B, resume), Ok(Reply::Done));
 }
+
+fn successor(client: ClientId, predecessor: ClientId) -> Join {
+    Join {
+        client,
+        floor: None,
+        claims: vec![],
+        appends: vec![],
+        is_last_page: false,
+        predecessors: vec![predecessor],
+        newest_level: FormatLevel::NEWEST,
+    }
+}
+
+/// Returns the join serial of a guest that follows the file.
+fn follow_as_guest(rig: &mut Rig, inode: InodeId) -> Serial {
+    let Ok(Reply::Joined(Joined { join_serial, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    rig.call_as_guest(join_serial, Operation::FollowSize { inode }).unwrap();
+    join_serial
+}
+
+#[test]
+fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 1);
+    let join_serial = follow_as_guest(&mut rig, inode);
+    let announcement = rig.send(B, Operation::AnnounceSize { inode, end: None });
+    let waited = rig.wait_beside(announcement, |rig| {
+        let serial = Serial(u64::MAX);
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
+        let (names, mode, forget, abandon, follows) = (true, true, true, false, false);
+        rig.post_as_guest(Request::Call(Call {
+            client: A,
+            join_serial,
+            sequence: 2,
+            oldest_in_flight: 0,
+            releases: vec![Release { inode, serial, names, mode, forget, abandon, follows }],
+            operation: Operation::FollowSize { inode },
+            withdraw: false,
+        }));
+    });
+    assert_eq!(waited, SECOND);
+    rig.call_as_guest(join_serial, Operation::Leave).unwrap();
+    assert!(rig.volume.followers.is_empty());
+}
+
+/// Returns a guest whose session has expired.
+fn expired_guest(rig: &mut Rig) -> ClientId {
+    rig.post_as_guest(Request::Join(successor(ClientId(50), ClientId(51))));
+    rig.pass(LEASE_EXPIRES_AFTER + SECOND);
+    assert_eq!(rig.volume.load().expired_sessions, 1);
+    ClientId(50)
+}
+
+#[test]
+fn a_guest_cannot_hold_up_a_growing_write_by_leaving_its_notice_to_an_expired_session() {
+    let mut rig = Rig::new();
+    let (inode, expired) = (rig.make_written("file", 1), expired_guest(&mut rig));
+    follow_as_guest(&mut rig, inode);
+    let announcement = rig.send(B, Operation::AnnounceSize { inode, end: Some(2) });
+    rig.post_as_guest(Request::Join(successor(expired, A)));
+    assert_is_one_lease_or_two(rig.wait_beside(announcement, |_| ()));
+}
+
+#[test]
+fn a_guest_cannot_stop_a_volume_after_a_failover_by_leaving_its_claims_to_an_expired_session() {
+    let mut rig = Rig::new();
+    rig.make_written("file", 1);
+    let expired = expired_guest(&mut rig);
+    rig.join_as_guest(None, true).unwrap();
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    rig.post_as_guest(Request::Join(successor(expired, A)));
+    let ticket = rig.send(B, unlink("file"));
+    assert_is_one_lease_or_two(rig.wait_beside(ticket, |_| ()));
+}

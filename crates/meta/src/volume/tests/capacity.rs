@@ -116,3 +116,65 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
     rig.pass_quickly(SECOND);
     assert!(!may_claim(&mut rig, 1, 10) && may_claim(&mut rig, 2, 11));
 }
+
+fn bare_claim(inode: InodeId) -> Claim {
+    let (names, locked, is_appender, follows) = Default::default();
+    Claim { inode, serial: Serial(0), names, mode: LeaseMode::None, locked, is_appender, follows }
+}
+
+/// Sends the same claims for as long as meta takes them. Fails if that is far beyond the limit on holds.
+fn claim_until_refused(claims: impl Fn(&mut Rig, u64) -> Vec<Claim>) {
+    let mut rig = Rig::new();
+    let join = Join { predecessors: vec![ClientId(99)], is_last_page: false, ..first_join(100) };
+    let Err(Error::Rejoin { floor }) = rig.ask_with_credentials(1, Request::Join(join.clone())) else {
+        panic!()
+    };
+    let mut sent = 0;
+    loop {
+        let claims = claims(&mut rig, sent as u64);
+        sent += claims.len();
+        let page = Join { floor: Some(floor), claims, ..join.clone() };
+        if rig.ask_with_credentials(1, Request::Join(page)) == Err(Error::Busy) {
+            return;
+        }
+        assert!(sent < MAX_GUEST_HOLDS / 4 * 5, "meta has kept {sent} claims");
+        rig.pass_quickly(SECOND);
+    }
+}
+
+#[test]
+fn a_guest_cannot_fill_metas_memory_with_claims_on_inodes_that_do_not_exist() {
+    claim_until_refused(|_, sent| (1000 + sent..).take(200_000).map(InodeId).map(bare_claim).collect());
+}
+
+#[test]
+fn a_guest_cannot_fill_metas_memory_with_notices_that_it_never_acknowledges() {
+    claim_until_refused(|rig, sent| {
+        if sent == 0 {
+            rig.peer(A).behaviour = Behaviour::Manual;
+            rig.make(ROOT, "file", Kind::File);
+            let removal = rig.send(B, unlink("file"));
+            for notice in rig.notices(A) {
+                rig.answer_notice(A, notice);
+            }
+            rig.answer(removal).unwrap().unwrap();
+        }
+        vec![bare_claim(*rig.volume.tree.orphans.first().unwrap()); 200_000]
+    });
+}
+
+#[test]
+fn reminders_of_an_unlinked_file_do_not_pile_up_for_a_client_that_acknowledges_none() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    let join = Join { predecessors: vec![ClientId(99)], is_last_page: false, ..first_join(100) };
+    let Err(Error::Rejoin { floor }) = rig.ask(Request::Join(join.clone())) else { panic!() };
+    let join = Join { floor: Some(floor), ..join };
+    rig.ask(Request::Join(Join { claims: vec![bare_claim(inode)], ..join.clone() })).unwrap();
+    rig.call(B, unlink("file")).unwrap();
+    for _ in 0..60 {
+        rig.ask(Request::Join(join.clone())).unwrap();
+        rig.pass_quickly(SECOND);
+    }
+    assert_eq!(rig.volume.sessions.get(&ClientId(100)).unwrap().notices.len(), 1);
+}
