@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
+| [Chunks that were punched out still count against the quota](punched-chunks-still-count.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
@@ -123,13 +124,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A client that uses up a server's descriptors cannot be revoked](connections-defeat-revocation.md) | security |
 | [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
 | [A user's deep tree makes `status` stall meta and take memory without bound](deep-tree-makes-status-exhaust-meta.md) | security |
+| [A client with no right to a volume could stop it for an hour](expired-guest-stopped-a-volume.md) | security |
 | [A former owner could still `chmod`](former-owner-could-still-chmod.md) | security |
 | [A client with no right to a volume blocks its writers for ever](guest-blocks-a-writer-for-ever.md) | security |
 | [A limited client filled a server's memory with errors and unread replies](guest-filled-a-servers-memory.md) | security |
+| [A guest filled meta's memory with claims and notices](guest-filled-meta-with-claims-and-notices.md) | security |
+| [A reader that kept following a file anew held up a change of its size for ever](guest-followed-anew-for-ever.md) | security |
 | [A client that may only read could hold up a growing write for ever](guest-held-up-a-growing-write.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
 | [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
+| [One volume's writer could fill the drives' indexes, whatever its quota](limited-writer-filled-the-indexes.md) | security |
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
@@ -157,6 +162,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Replacing expired credentials made every meta server exit](expired-credentials-stopped-every-meta-server.md) | hang or crash |
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
+| [Backups that kept failing stopped a volume's limited writers](failing-backups-stopped-limited-writers.md) | hang or crash |
 | [Following another host's move could leave the recovery table incomplete](followed-move-left-the-recovery-table-incomplete.md) | hang or crash |
 | [A checkpoint to one file hung on every host when the cluster filled up](full-cluster-hung-shared-checkpoint.md) | hang or crash |
 | [A hidden caller's `ftruncate` of a mapped file waited a minute](hidden-truncate-waited-for-a-drop.md) | hang |

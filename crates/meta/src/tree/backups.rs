@@ -13,6 +13,24 @@ use super::{Backups, Change, Replaced, Totals, Tree, set_counted};
 
 /// Chunks are kept for this many of the latest complete backups.
 const PROTECTED_BACKUPS: u64 = 2;
+/// A backup asks for chunks to be kept before it reads the log, and again after that.
+const RAISES_PER_BACKUP: u32 = 2;
+
+impl Backups {
+    pub fn count_request(&mut self, is_complete: bool) {
+        let [latest, earlier, _] = self.raises;
+        if is_complete {
+            (self.completed, self.raises) = (self.completed + 1, [0, latest, earlier]);
+        } else {
+            self.raises[0] = latest.saturating_add(1);
+        }
+    }
+
+    /// How many more copies of each chunk may be kept because backups have failed. Nothing tells those from slow ones.
+    pub fn copies_for_failures(&self) -> u64 {
+        self.raises.iter().map(|raises| u64::from(raises.saturating_sub(RAISES_PER_BACKUP))).sum()
+    }
+}
 
 impl Tree {
     /// The rows of replaced chunks that share a chunk with `indexes`, last first.

@@ -266,6 +266,8 @@ pub struct Backups {
     /// A backup may name the chunks of lower generations.
     pub below: u64,
     pub completed: u64,
+    /// How often an unfinished backup has raised `below`: since the last complete one, and in the two intervals before.
+    pub raises: [u32; 3],
 }
 
 /// Consecutive chunks of one generation that a file has replaced, and that a backup may name.

@@ -54,8 +54,10 @@ pub struct Cleanup {
     needs_sweep: BTreeSet<InodeId>,
     /// The most chunks in a garbage record that is not large.
     max_listed: u64,
-    /// Where [`Volume::trim_dirty_tails`] goes on.
-    next_to_trim: InodeId,
+    /// Where the pass of [`Volume::trim_dirty_tails`] goes on.
+    next_to_trim: Option<InodeId>,
+    /// The files whose read leases it is recalling.
+    about_to_trim: BTreeSet<InodeId>,
 }
 
 impl Cleanup {
@@ -68,7 +70,8 @@ impl Cleanup {
             reminded: now,
             needs_sweep: BTreeSet::new(),
             max_listed: u64::MAX,
-            next_to_trim: InodeId(0),
+            next_to_trim: None,
+            about_to_trim: BTreeSet::new(),
         }
     }
 
@@ -154,23 +157,39 @@ impl Volume {
         quiet
     }
 
-    /// Starts to free the bytes that truncations have left in the last chunks of a few files. They count against no quota,
-    /// and otherwise stay until the file's next write. Call it repeatedly: a file may first need a recall.
+    /// Begins a pass over all files, unless one is under way, that frees the bytes which truncations have left in their last
+    /// chunks. Those count against no quota, and otherwise stay until the file's next write.
     pub fn trim_dirty_tails(&mut self) {
-        let room = MAX_UNASKED_TRIMS.saturating_sub(self.jobs.repair_count());
-        let first = self.cleanup.next_to_trim;
-        let in_turn = self.tree.write_epochs.range(first..).chain(self.tree.write_epochs.range(..first));
-        let dirty = in_turn.filter(|(_, it)| it.taint == Taint::DirtyTail).map(|(&inode, _)| inode);
-        let is_idle = |&inode: &InodeId| {
-            !self.tree.is_being_written(inode)
-                && !self.jobs.is_busy(inode)
-                && !self.tree.appending.contains_key(&inode)
-        };
-        for inode in Vec::from_iter(dirty.filter(is_idle).take(room)) {
-            self.cleanup.next_to_trim = InodeId(inode.0.wrapping_add(1));
-            let _ = self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail));
+        self.cleanup.next_to_trim.get_or_insert(InodeId(0));
+    }
+
+    pub(super) fn tick_trims(&mut self) {
+        if let Some(first) = self.cleanup.next_to_trim {
+            let room =
+                MAX_UNASKED_TRIMS.saturating_sub(self.jobs.repair_count() + self.cleanup.about_to_trim.len());
+            let files = self.tree.write_epochs.range(first..).map(|(&inode, _)| inode);
+            let mut next = Vec::from_iter(files.filter(|&it| self.has_idle_dirty_tail(it)).take(room + 1));
+            self.cleanup.next_to_trim = if next.len() > room { next.pop() } else { None };
+            self.cleanup.about_to_trim.extend(next);
         }
-        self.run();
+        self.cleanup.about_to_trim.iter().for_each(|&inode| self.waiters.wake(inode));
+    }
+
+    /// Goes ahead of the calls that wait on the file, or its readers could take it back for ever.
+    pub(super) fn attempt_trim(&mut self, inode: InodeId) {
+        if self.cleanup.about_to_trim.remove(&inode) && self.has_idle_dirty_tail(inode) {
+            match self.quiesce(inode, None) {
+                Ok(()) => _ = self.repair(inode, Taint::DirtyTail),
+                Err(_) => _ = self.cleanup.about_to_trim.insert(inode),
+            }
+        }
+    }
+
+    fn has_idle_dirty_tail(&self, inode: InodeId) -> bool {
+        self.tree.taint(inode) == Taint::DirtyTail
+            && !self.tree.is_being_written(inode)
+            && !self.jobs.is_busy(inode)
+            && !self.tree.appending.contains_key(&inode)
     }
 
     /// For chunks that the live file never named, or is about to let go of in the same attempt.
@@ -186,8 +205,9 @@ impl Volume {
     /// From now on, a backup may name any chunk that exists.
     pub(super) fn keep_for_backup(&mut self, is_complete: bool) {
         if self.tree.format_level.allows(Feature::ChunksKeptForBackups) {
-            let completed = self.tree.backups.completed + u64::from(is_complete);
-            self.change(Change::Backups(Backups { below: self.serial + 1, completed }));
+            let mut backups = Backups { below: self.serial + 1, ..self.tree.backups };
+            backups.count_request(is_complete);
+            self.change(Change::Backups(backups));
         }
     }
 

@@ -346,6 +346,7 @@ impl Volume {
         self.tick_deletion();
         self.tick_schedules();
         self.tick_quota();
+        self.tick_trims();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -416,6 +417,7 @@ impl Volume {
     fn run(&mut self) {
         while self.waiters.is_any_woken() || self.jobs.has_gathered() || self.backlogs.has_scheduled() {
             while let Some(inode) = self.waiters.next_woken() {
+                self.attempt_trim(inode);
                 self.prepare_for_backlog(inode);
                 for waiter in self.waiters.unpark(inode) {
                     self.waiters.uncount(&waiter);

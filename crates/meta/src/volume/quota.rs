@@ -150,8 +150,8 @@ impl Volume {
     fn max_chunk_bytes(&self) -> Option<u64> {
         let tree = &self.tree;
         let bytes = tree.quota.bytes.filter(|_| tree.spared_below == 0)?.max(tree.bytes_when_limited?);
-        let factor =
-            if tree.replaced.is_empty() { CHUNK_BYTES_FACTOR } else { CHUNK_BYTES_FACTOR_WITH_BACKUPS };
+        let with_backups = CHUNK_BYTES_FACTOR_WITH_BACKUPS + tree.backups.copies_for_failures();
+        let factor = if tree.replaced.is_empty() { CHUNK_BYTES_FACTOR } else { with_backups };
         let rounding = (tree.inodes.len() + tree.snapshots.versions.len()) as u64 * DRIVE_UNIT_BYTES;
         Some(bytes.saturating_add(rounding).saturating_mul(factor).saturating_add(CHUNK_BYTES_MARGIN))
     }

@@ -146,3 +146,27 @@ fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has
         assert!(rig.volume.is_garbage(ChainId(1), frozen));
     }
 }
+
+#[test]
+fn backups_that_keep_failing_do_not_take_a_volume_beyond_its_limit_on_chunks() {
+    const SIZE: u64 = 16 * CHUNK;
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make_written("file", SIZE);
+    rig.ask(Request::SetQuota(vec![QuotaLimit::Bytes(Some(SIZE))])).unwrap();
+    let mut back_up_and_replace = |is_saved: bool| {
+        for is_complete in [false, false].into_iter().chain(is_saved.then_some(true)) {
+            rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+        }
+        let owned = rig.info(A, acquire(inode, Want::Own));
+        rig.call(A, commit(&owned, SIZE, AfterCommit::Release)).unwrap();
+        rig.pass(TICK);
+        let kept = rig.volume.tree.replaced.iter().map(|(first, row)| (row.end - first.index) * CHUNK);
+        let (taken, limit) = (SIZE + kept.sum::<u64>(), rig.volume.usage().max_chunk_bytes.unwrap());
+        assert!(taken <= limit, "the chunks take {taken} bytes, and may take {limit}");
+        limit
+    };
+    let usual_limit = back_up_and_replace(true);
+    (0..20).for_each(|_| _ = back_up_and_replace(false));
+    assert_eq!((0..4).map(|_| back_up_and_replace(true)).last(), Some(usual_limit));
+}

@@ -333,3 +333,32 @@ fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
     rig.settle();
     assert!(rig.jobs[0].epoch > epoch, "the sweep's delete could land on an acknowledged append");
 }
+
+#[test]
+fn readers_that_keep_coming_back_cannot_keep_a_dirty_tail_from_being_trimmed() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 2 * CHUNK);
+    rig.call(A, truncate(inode, CHUNK + 7)).unwrap();
+    for _ in 0..3 {
+        rig.send(B, acquire(inode, Want::Read));
+        rig.pass(20 * TICK);
+        rig.volume.trim_dirty_tails();
+        rig.settle();
+    }
+    assert_eq!(repair(&mut rig), (vec![ChainId(1)], Some((1, 7))));
+}
+
+#[test]
+fn one_pass_trims_all_dirty_tails_a_few_at_a_time() {
+    let (mut rig, files) = (Rig::new(), 200);
+    for number in 0..files {
+        let inode = rig.make_written(&format!("file-{number}"), 100);
+        rig.call(A, truncate(inode, 50)).unwrap();
+    }
+    rig.volume.trim_dirty_tails();
+    for trimmed in 0..files {
+        rig.pass(4 * TICK);
+        assert!((1..files / 2).contains(&rig.jobs.len()), "{} jobs after {trimmed} trims", rig.jobs.len());
+        rig.finish(Ok(Layout::default()));
+    }
+}
