@@ -69,6 +69,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
 | [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
+| [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |

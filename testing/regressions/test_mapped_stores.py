@@ -30,6 +30,7 @@ from harness import (
 )
 
 CURRENT_DIRECTORY, RENAME_EXCHANGE = -100, 2
+PUNCH_AND_KEEP_SIZE = 3
 
 
 def opened(path):
@@ -154,6 +155,39 @@ def test_another_hosts_write_replaces_a_value_that_was_stored_before_it(lab, age
         os.fsync(theirs)
         outcomes = [attempt(mapping.sync), os.pread(theirs, 8, 0)]
         expect(outcomes == [None, number(256)], f"msync and a read give {outcomes}")
+
+
+@pytest.mark.parametrize("call", ["write", "punch"])
+def test_a_host_that_has_stores_too_replaces_a_value_that_was_stored_before(lab, call):
+    lab.up()
+    for trial in range(20):
+        ours, first, theirs = mapped_by_one_host(lab, "old", f"file-{trial}")
+        Mapping(theirs, 4 * PAGE).store(0, number(5))
+        first.store(2 * PAGE, number(1))
+        if call == "write":
+            first.unmap()
+            os.pwrite(theirs, number(2), 2 * PAGE)
+        else:
+            checked(libc.fallocate(theirs, PUNCH_AND_KEEP_SIZE, 2 * PAGE, PAGE))
+        outcomes = [attempt(os.fsync, theirs), attempt(os.fsync, ours), attempt(os.pread, ours, 8, 2 * PAGE)]
+        newest = number(0 if call == "punch" else 2)
+        expect(outcomes == [None, None, newest], f"both hosts' fsync and a read give {outcomes}")
+
+
+def test_a_write_after_a_truncate_under_modified_pages_replaces_a_value_that_was_stored_before(lab):
+    lab.up()
+    size = 1000 * PAGE
+    for trial in range(5):
+        here, there = lab.paths(f"file-{trial}")
+        write_file(there, bytes(size))
+        os.utime(there, (0, 0))
+        ours, theirs = opened(here), opened(there)
+        Mapping(ours, PAGE).store(0, number(1))
+        Mapping(theirs, size).store(PAGE, b"s" * (size - PAGE))
+        os.ftruncate(theirs, size)
+        os.pwrite(theirs, number(2), 0)
+        outcomes = [attempt(os.fsync, theirs), attempt(os.fsync, ours), attempt(os.pread, ours, 8, 0)]
+        expect(outcomes == [None, None, number(2)], f"both hosts' fsync and a read give {outcomes}")
 
 
 def test_a_write_from_a_host_that_maps_the_file_does_not_wait_long_for_another_hosts_stores(lab):

@@ -392,7 +392,8 @@ impl Core {
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
         self.apply_info(inode, &mut state, &info, ticket.sent);
-        if state.owner.is_some() {
+        if let Some(owner) = &mut state.owner {
+            owner.has_gone_ahead |= changes.then_own;
             state.keep_lease_for_truncate();
         } else if changes.then_own {
             // A leader of protocol version 7 grants no ownership here.

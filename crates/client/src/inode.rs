@@ -265,9 +265,11 @@ impl State {
         match want {
             Want::Name => self.held,
             Want::Status => self.names && self.knows_contents(),
+            Want::WriteBack => self.owner.is_some(),
+            _ if self.owns_only_for_stores() => false,
             Want::Read => self.mode != LeaseMode::None,
             Want::Write | Want::WriteSlice => self.mode.epoch().is_some(),
-            Want::Own | Want::WriteBack | Want::Map => self.owner.is_some(),
+            Want::Own | Want::Map => self.owner.is_some(),
             Want::Cache => self.mode == LeaseMode::Cached || self.owner.is_some(),
         }
     }

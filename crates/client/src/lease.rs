@@ -68,8 +68,9 @@ impl Core {
             && !matches!(want, Want::Name | Want::Status);
         let want = if keeps_pages && !wants_no_sharing { Want::Own } else { want };
         // Meta would recall a conflicting mode. Releasing it with the request saves that round trip.
-        let is_in_the_way =
-            (state.mode == LeaseMode::Cached && !keeps_pages) || (wants_no_sharing && state.is_shared());
+        let is_in_the_way = (state.mode == LeaseMode::Cached && !keeps_pages)
+            || (wants_no_sharing && state.is_shared())
+            || state.owns_only_for_stores();
         let release =
             is_in_the_way.then(|| self.give_up_mode(inode, state, AfterCommit::Release)).transpose()?;
         self.acquire_to_buffer(inode, state, (want, unsynced), release).map(drop)

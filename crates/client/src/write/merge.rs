@@ -110,6 +110,14 @@ impl State {
             || (self.mode == LeaseMode::Cached && !self.write_backs.is_empty())
     }
 
+    /// Whether this host may have got the file ahead of other hosts' stores, which were made earlier and have yet to be
+    /// applied. It then only applies its own. Any other call gives the file up, and waits for its turn.
+    pub fn owns_only_for_stores(&self) -> bool {
+        self.owner
+            .as_ref()
+            .is_some_and(|owner| owner.has_gone_ahead || self.write_backs.readers_wait.is_some())
+    }
+
     /// Whether a drop must wait until other hosts have stopped reading. One of stale pages waits for nothing.
     fn must_stop_readers(&self) -> bool {
         self.mode == LeaseMode::Cached
@@ -191,7 +199,11 @@ impl Core {
     fn empty_write_backs(self: &Arc<Self>, inode: &Arc<Inode>) {
         let state = &mut inode.state.lock();
         while !state.write_backs.is_empty() {
-            let want = if state.mode == LeaseMode::Cached { Want::WriteBack } else { Want::Own };
+            let want = if state.mode == LeaseMode::Cached || state.owner.is_some() {
+                Want::WriteBack
+            } else {
+                Want::Own
+            };
             let outcome = self.lease(inode, state, want).and_then(|()| self.apply_write_backs(inode, state));
             if let Err(error) = outcome {
                 inode.changed.wait_while(state, |state| state.write_backs.is_applying);

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use catena_types::{Epoch, Moment, Refusal};
 use catena_wire::meta::{
-    self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced,
+    self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced, Want,
 };
 
 use super::dirty::Dirty;
@@ -328,7 +328,7 @@ impl Core {
         else {
             return Ok(false);
         };
-        let is_owner = state.owner.is_some() && !state.is_mode_ending() && inode.session.is_valid();
+        let is_owner = state.allows(Want::Own) && !state.is_mode_ending() && inode.session.is_valid();
         // A truncate to the present size gives back what `fallocate` has set aside beyond it, which only meta knows.
         if !is_owner || size > catena_types::MAX_FILE_BYTES || (size <= state.attributes.size && !only_grow) {
             return Ok(false);

@@ -38,6 +38,8 @@ pub(crate) struct Owner {
     /// New writes wait, so that the sends in progress can finish.
     pub(super) is_draining: bool,
     pub has_failed: bool,
+    /// A truncate took the file ahead of the calls that were waiting.
+    pub has_gone_ahead: bool,
     /// Rises before and after each patch that punches a hole. Such a patch bypasses the outbox, and so does not wait
     /// for readers.
     pub(super) punches: u64,
@@ -65,6 +67,7 @@ impl Owner {
             is_committing: false,
             is_draining: false,
             has_failed: false,
+            has_gone_ahead: false,
             punches: 0,
             durable_eofs: Vec::new(),
         }
