@@ -23,6 +23,6 @@ A page that the mount kept dirty would tell it of a `syncfs`, but the call does 
 `FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 
 **Cost.** Each mount uses a loop device, and has that device's number, so its directory in `/sys/fs/fuse/connections` is `major << 20 | minor` and not the minor number alone. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits if both processes are frozen, unless it has `-f`.
-The previous release's `catena remount` does not find such a mount, so [roll it back first](../../docs/install.md#installing-another-release).
+The previous release's `catena remount` does not find such a mount, so [the package moves it first](package-downgrade-left-mounts-behind.md).
 
 **Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` is expected to fail. The tests after it cover the fix.
