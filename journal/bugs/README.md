@@ -82,6 +82,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
+| [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |

@@ -19,10 +19,11 @@ const RAISES_PER_BACKUP: u32 = 2;
 impl Backups {
     pub fn count_request(&mut self, is_complete: bool) {
         let [latest, earlier, _] = self.raises;
-        if is_complete {
-            (self.completed, self.raises) = (self.completed + 1, [0, latest, earlier]);
-        } else {
+        if !is_complete {
             self.raises[0] = latest.saturating_add(1);
+        } else if latest > 0 {
+            // Any other completion is a retry.
+            (self.completed, self.raises) = (self.completed + 1, [0, latest, earlier]);
         }
     }
 

@@ -118,6 +118,20 @@ fn chunks_and_fences_last_until_the_file_its_snapshot_and_its_restored_copy_are_
 }
 
 #[test]
+fn a_backup_counts_once_however_often_its_completion_is_sent() {
+    let mut rig = Rig::new();
+    frozen_file(&mut rig);
+    for backup in 1..=2 {
+        for is_complete in [false, false, true, true] {
+            rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+        }
+        rig.fail_over();
+        rig.ask(Request::KeepForBackup { is_complete: true }).unwrap();
+        assert_eq!(rig.volume.tree.backups.completed, backup);
+    }
+}
+
+#[test]
 fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has_its_copy() {
     for is_removed in [false, true] {
         let mut rig = Rig::new();
