@@ -11,4 +11,4 @@ that of the writer's own host. That host could not release its mode while the ot
 Whoever is giving up that mode then finishes doing so, even if it is killed too.
 The killed write [still waits](waiting-callers-cannot-be-killed.md) for other hosts' writes in flight.
 
-**Test.** `an_interrupted_write_does_not_wait_for_its_hosts_other_writes` in `crates/catena/tests/files/progress.rs`.
+**Test.** `an_interrupted_write_does_not_wait_for_its_hosts_other_writes` in `crates/catena/tests/files/progress.rs`, and the test after it.

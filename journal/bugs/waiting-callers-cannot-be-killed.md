@@ -10,6 +10,7 @@ The mount cannot see whether a hidden caller's signal is fatal. A new serving pr
 
 **Fix.** The commit of a sync, a close, a rename, a link or a shutdown now runs on another thread, and so do a close's unlocks. The caller waits for it interruptibly.
 Every other change waits, interruptibly, for a connection to meta before it commits or sends anything. While no process serves, the supervisor answers a dying caller whose request changes nothing.
+A request to [follow or announce a size](../followed-sizes.md) is simply abandoned, since a late copy of it does no harm.
 
 **Still open.**
 
@@ -24,3 +25,4 @@ Every other change waits, interruptibly, for a connection to meta before it comm
 **Test.** In `testing/regressions/test_client_stalls.py`: `test_fsync_can_be_killed_while_meta_is_down`, `test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down`,
 `test_a_change_that_begins_while_meta_is_down_can_be_killed_and_never_takes_effect` and `test_stat_can_be_killed_while_a_new_serving_process_waits_for_the_cluster`.
 `test_a_read_can_be_killed_during_an_outage` there is expected to fail.
+In `crates/catena/tests/files/progress.rs`: `a_reader_that_has_asked_to_follow_a_size_can_be_interrupted` and the test after it.

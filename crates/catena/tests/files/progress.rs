@@ -218,6 +218,76 @@ fn an_interrupted_write_does_not_wait_for_its_hosts_other_writes() {
     assert_ne!(other.read(0, 1), b"k");
 }
 
+/// Starts a call, and leaves it the time to begin waiting. Returns what interrupts it and gives its errno.
+fn start_interruptible<T>(
+    file: &File,
+    call: fn(&File) -> catena_client::Result<T>,
+) -> impl FnOnce() -> Call<Option<i32>> + use<T>
+where
+    T: std::fmt::Debug + 'static,
+{
+    let interrupt = Interrupt::default();
+    let guard = interrupt.clone();
+    let call = Call::start(file, move |file| errno(guard.guard(|| call(file))));
+    sleep(Duration::from_millis(300));
+    move || {
+        interrupt.raise();
+        call
+    }
+}
+
+#[test]
+fn no_write_begins_beside_a_failed_one_although_the_call_that_gave_up_their_mode_is_interrupted() {
+    let cluster = Cluster::up();
+    let [writer, _other] = share(&cluster);
+    let servers = cluster.plan().nodes(Kind::Storage);
+    servers.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let stuck = start_write(&writer, 0, b"s");
+    let kill_write = start_interruptible(&writer, |file| file.client.write(file.handle, 0, b"k"));
+    let kill_truncate = start_interruptible(&writer, |file| {
+        file.client.setattr(file.inode, None, AttributeChanges { size: Some(1), ..Default::default() })
+    });
+    let has_failed_write = kill_write().outcome("the interrupted write") == Some(libc::EIO);
+    let truncate = kill_truncate();
+    let kill_later = start_interruptible(&writer, |file| file.client.write(file.handle, 0, b"l"));
+    // A write that has been sent gives `EIO`.
+    let later = kill_later().outcome("the later write");
+    assert!(!has_failed_write || later == Some(libc::EINTR), "the later write gives {later:?}");
+
+    servers.iter().for_each(|&server| cluster.resume(server).unwrap());
+    stuck.outcome("the other write");
+    truncate.outcome("the truncate");
+}
+
+#[test]
+fn a_reader_that_has_asked_to_follow_a_size_can_be_interrupted() {
+    let cluster = small_cluster();
+    let [reader, _writer] = share(&cluster);
+    cluster.pause(Kind::Meta.node(0)).unwrap();
+    let kill = start_interruptible(&reader, |file| file.client.follow_size(file.handle));
+    assert_eq!(kill().outcome("the interrupted call"), Some(libc::EINTR));
+    cluster.resume(Kind::Meta.node(0)).unwrap();
+}
+
+#[test]
+fn a_writer_that_is_announcing_a_size_can_be_interrupted() {
+    let cluster = small_cluster();
+    let [follower, writer] = share(&cluster);
+    let (tell, told) = std::sync::mpsc::channel();
+    follower.client.on_new_size(move |_| {
+        // The follower confirms once the test has dropped the sender.
+        let (held, released) = std::sync::mpsc::channel::<()>();
+        let _ = tell.send(held);
+        let _ = released.recv();
+    });
+    follower.client.follow_size(follower.handle).unwrap();
+    let kill = start_interruptible(&writer, |file| file.client.write(file.handle, 1, b"more"));
+    let _held = told.recv_timeout(Duration::from_secs(30)).expect("the follower is told");
+    cluster.pause(Kind::Meta.node(0)).unwrap();
+    kill().outcome("the interrupted write");
+    cluster.resume(Kind::Meta.node(0)).unwrap();
+}
+
 /// The limit on tasks applies to a whole process, so the test runs itself in another.
 #[test]
 fn writes_wait_while_no_thread_can_be_started() {

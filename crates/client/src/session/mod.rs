@@ -381,6 +381,8 @@ fn changes_nothing(operation: &Operation) -> bool {
             | Sync { .. }
             | SetAppender { .. }
             | ResumeWriting { .. }
+            | FollowSize { .. }
+            | AnnounceSize { .. }
     )
 }
 
