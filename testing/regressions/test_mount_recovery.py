@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import resource
+import select
 import signal
 import socket
 import struct
@@ -28,7 +29,7 @@ from harness import (
     write_file,
 )
 
-PROCESS_MADVISE, PROCESS_MRELEASE = 440, 448
+PIDFD_GETFD, PROCESS_MADVISE, PROCESS_MRELEASE = 438, 440, 448
 MADV_PAGEOUT = 21
 
 
@@ -158,6 +159,61 @@ def test_open_files_survive_the_death_of_the_supervisor(lab):
     os.kill(supervisor, signal.SIGTERM)
     expect(eventually(lambda: not lab.is_running("mount-0")), "the new supervisor does not stop the mount")
     expect(read_file(lab.path(1, "file")) == b"last", "the last write is lost")
+
+
+def running_for(point):
+    """The processes of the mount on `point`."""
+    found, namespace = [], os.readlink("/proc/self/ns/mnt")
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(process / "ns/mnt") == namespace and bytes(point) in read_file(
+                process / "cmdline"
+            ):
+                found.append(int(process.name))
+    return found
+
+
+def expect_to_be_whole(lab, point, descriptor):
+    found = attempt(os.pread, descriptor, 4, 0)
+    expect(found == b"data", f"a read gives {found!r}")
+    expect(attempt(os.fsync, descriptor) is None, "an unsynced write was lost")
+    expect(eventually(lambda: len(running_for(point)) == 2), "the mount is not two processes")
+
+
+def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_processes(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, old = start_mount(lab, point)
+    os.write(descriptor := os.open(point / "file", os.O_RDWR | os.O_CREAT), b"data")
+    os.kill(old, signal.SIGSTOP)
+    lab.spawn(lab.binary, "remount", point)
+    orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
+    assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
+    os.close(orders)
+    (successor,) = (it for it in running_for(point) if b"=replacement" in read_file(f"/proc/{it}/environ"))
+    os.kill(successor, signal.SIGSTOP)
+    os.kill(old, signal.SIGCONT)
+    wait_until(lambda: int((lab.scratch / "pid").read_text()) != old, "the old process has ended")
+    mount.kill(signal.SIGKILL)
+    expect_to_be_whole(lab, point, descriptor)
+
+
+def test_open_files_survive_the_death_of_the_supervisor_at_any_time_in_a_remount(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, _ = start_mount(lab, point)
+    supervisor, descriptor = mount.pid, os.open(point / "file", os.O_RDWR | os.O_CREAT)
+    began = time.monotonic()
+    lab.catena("remount", point)
+    duration = time.monotonic() - began
+    for step in range(25):
+        os.pwrite(descriptor, b"data", 0)
+        remount = lab.spawn(lab.binary, "remount", point)
+        time.sleep(duration * step / 20)
+        supervisor = replace_supervisor(mount.output, supervisor)
+        assert remount.has_ended(60)
+        expect_to_be_whole(lab, point, descriptor)
+        wait_until(lambda: lab.catena("remount", point, check=False).status == 0, "no handover is under way")
 
 
 def test_a_new_supervisor_tells_systemd_that_it_is_the_main_process(lab):

@@ -93,7 +93,7 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
                 fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
             }
             let syncfs = config.syncfs.unwrap_or(true);
-            supervisor::run(&config.mount_point, config.pid_file, syncfs, || on_ready(false))
+            supervisor::run(&config.mount_point, config.pid_file, syncfs, settings, || on_ready(false))
         }
     }
 }

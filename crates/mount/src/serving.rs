@@ -146,7 +146,7 @@ impl Server {
                 table: table_file,
                 device: device_file,
                 slots: slots_file,
-                mapped_nodes: adapter.mapped.as_fd().try_clone_to_owned()?,
+                mapped_nodes: Some(adapter.mapped.as_fd().try_clone_to_owned()?),
                 read_ahead: read_ahead_file,
                 metrics_socket,
             };

@@ -33,7 +33,7 @@ use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
 use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
-use self::succession::Succession;
+use self::succession::{Descriptors, Standby, Succession};
 use self::watchdog::Watchdog;
 use crate::fuse::{
     Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
@@ -50,9 +50,16 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Mounts, calls `on_ready`, and keeps a serving process running until the file system is unmounted or a signal
 /// arrives.
-pub fn run(path: &Path, pid_file: Option<PathBuf>, syncfs: bool, on_ready: impl FnOnce()) -> Result<()> {
+pub fn run(
+    path: &Path,
+    pid_file: Option<PathBuf>,
+    syncfs: bool,
+    settings: &str,
+    on_ready: impl FnOnce(),
+) -> Result<()> {
     let mount_point = MountPoint::prepare(path, syncfs)?;
-    let mut supervisor = Supervisor::new(pid_file, RecoveryTable::create_file()?, slots::create_file()?)?;
+    let mut supervisor =
+        Supervisor::new(pid_file, settings.into(), RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
     supervisor.resume(&mut process, || Ok(()))?;
@@ -65,19 +72,20 @@ pub fn run(path: &Path, pid_file: Option<PathBuf>, syncfs: bool, on_ready: impl 
 
 /// As [`run`], in place of a supervisor that has been killed.
 pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
-    let Some((succession, descriptors, channel, pidfd)) = Succession::receive()? else { return Ok(()) };
-    let Succession { mount: state, options, negotiated, proc_id, settings } = succession;
+    let Some((succession, descriptors, adopt)) = Succession::receive()? else { return Ok(()) };
+    let Succession { mount: state, options, negotiated, settings, .. } = succession;
     let path_of = |bytes| PathBuf::from(OsString::from_vec(bytes));
     // All that can fail comes before the process and the mount are owned, since dropping those would end them.
-    let mut supervisor = Supervisor::new(state.pid_file.map(path_of), descriptors.table, descriptors.slots)?;
+    let mut supervisor =
+        Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
-    supervisor.watchdog = Some(Watchdog::new(descriptors.mapped_nodes, device.clone())?);
-    let (listener, mut program) = (Listener::bind(state.device_number)?, Program::current()?);
-    program.settings = settings;
+    supervisor.watchdog =
+        descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
+    let listener = Listener::bind(state.device_number)?;
 
-    let mut process = Process::adopt(program, pidfd, channel, descriptors.metrics_socket);
-    (process.proc_id, supervisor.serving) = (proc_id, process.pidfd.clone());
+    let process = adopt();
+    supervisor.serving = process.pidfd.clone();
     let mount = Mount {
         mounted: Some(Mounted::inherit(path_of(state.path), state.device_number)),
         device,
@@ -186,10 +194,14 @@ struct Supervisor {
     watchdog: Option<Watchdog>,
     /// That process's pidfd. It would outlive an exit that did not kill it.
     serving: Option<Arc<OwnedFd>>,
+    /// During a handover.
+    standby: Option<Standby>,
+    /// The configuration file's text, as this process read it.
+    settings: String,
 }
 
 impl Supervisor {
-    fn new(pid_file: Option<PathBuf>, table: OwnedFd, slots: OwnedFd) -> Result<Self> {
+    fn new(pid_file: Option<PathBuf>, settings: String, table: OwnedFd, slots: OwnedFd) -> Result<Self> {
         let oom_score = std::fs::read_to_string(OOM_SCORE_FILE).ok();
         // Without the privilege for this, the supervisor is still a late choice, because it is small.
         let _ = std::fs::write(OOM_SCORE_FILE, "-1000");
@@ -205,6 +217,8 @@ impl Supervisor {
             pid_file,
             watchdog: None,
             serving: None,
+            standby: None,
+            settings,
         })
     }
 
@@ -246,6 +260,7 @@ impl Supervisor {
     fn check_signals(&mut self) {
         for signal in self.signals.pending() {
             if std::mem::replace(&mut self.has_been_signalled, true) {
+                self.standby = None;
                 self.serving.iter().for_each(|pidfd| _ = pidfd_send_signal(pidfd, Signal::KILL));
                 exit_at_once(signal);
             }
@@ -300,17 +315,21 @@ impl Supervisor {
         }
     }
 
-    fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
-        let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
-        descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
-        self.serving = process.pidfd.clone();
-        let state = self.serving.is_some().then(|| MountState {
+    fn state_of(&self, mount: &Mount) -> MountState {
+        MountState {
             path: mount.path().as_os_str().as_bytes().into(),
             device_number: mount.device_number,
             pid_file: self.pid_file.as_ref().map(|path| path.as_os_str().as_bytes().into()),
             oom_score_adjustment: self.oom_score_adjustment,
             notify_socket: std::env::var(NOTIFY_VARIABLE).ok(),
-        });
+        }
+    }
+
+    fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
+        descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
+        self.serving = process.pidfd.clone();
+        let state = self.serving.is_some().then(|| self.state_of(mount));
         process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
@@ -375,6 +394,7 @@ impl Supervisor {
         request: &Remount,
     ) -> Result<()> {
         let outcome = self.replace(process, mount, request);
+        self.standby = None;
         match &outcome {
             Ok(()) => tracing::info!("{} now serves the mount", request.binary.display()),
             Err(error) => tracing::warn!("the serving process was not replaced: {error:#}"),
@@ -388,6 +408,10 @@ impl Supervisor {
         mount.check_can_recover()?;
         let mut successor =
             self.prepare_successor(process, mount, request).context("the new process did not start")?;
+        match self.start_standby(process, &successor, mount) {
+            Ok(standby) => self.standby = Some(standby),
+            Err(error) => tracing::warn!("cannot start a standby supervisor for the handover: {error:#}"),
+        }
         process.order(Order::HandOver {}, &[]);
         match self.await_report(process, || Ok(())) {
             Ok(Report::HandedOver {}) => {}
@@ -403,6 +427,25 @@ impl Supervisor {
         started.context("the new process failed while taking over, so the old program runs again")?;
         *process = successor;
         Ok(())
+    }
+
+    fn start_standby(&self, old: &Process, successor: &Process, mount: &Mount) -> Result<Standby> {
+        let succession = Succession {
+            mount: self.state_of(mount),
+            options: mount.options.clone(),
+            negotiated: mount.device.negotiated(),
+            proc_id: old.proc_id,
+            settings: self.settings.clone(),
+        };
+        let descriptors = Descriptors {
+            table: self.table.as_fd(),
+            device: mount.device.as_fd(),
+            slots: self.slots.as_fd(),
+            mapped_nodes: self.watchdog.as_ref().map(Watchdog::file),
+            read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
+            metrics_socket: old.socket(),
+        };
+        succession.start_standby(&descriptors, old, successor)
     }
 
     fn prepare_successor(&mut self, process: &Process, mount: &Mount, request: &Remount) -> Result<Process> {

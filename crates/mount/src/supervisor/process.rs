@@ -6,7 +6,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
@@ -23,7 +23,7 @@ use super::protocol::{Channel, NOTIFY_VARIABLE, Order, RESTART, ROLE_VARIABLE, R
 use super::succession::STAGE_VARIABLE;
 
 /// How long a signal or a death without a closed channel may go unnoticed.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What a serving process is started from.
@@ -31,7 +31,7 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub struct Program {
     pub path: PathBuf,
     /// Kept open, so that a restart runs the same release even if a package has replaced the file.
-    file: Arc<File>,
+    pub file: Arc<File>,
     /// Without the program's name.
     pub arguments: Vec<OsString>,
     /// The configuration file's text. A restart uses it, as the file may have been edited since.
@@ -126,11 +126,17 @@ impl Process {
         })
     }
 
-    /// A process that serves already, and whose supervisor has died.
-    pub fn adopt(program: Program, pidfd: OwnedFd, channel: Channel, socket: Option<OwnedFd>) -> Self {
+    /// A process whose supervisor has died.
+    pub fn adopt(
+        program: Program,
+        pidfd: OwnedFd,
+        proc_id: Option<u32>,
+        channel: Channel,
+        socket: Option<OwnedFd>,
+    ) -> Self {
         Self {
             program,
-            proc_id: None,
+            proc_id,
             mapped_nodes: None,
             child: None,
             pidfd: Some(Arc::new(pidfd)),
@@ -139,6 +145,11 @@ impl Process {
             failure: None,
             sockets: Vec::from_iter(socket),
         }
+    }
+
+    /// The socket on which it serves its metrics.
+    pub fn socket(&self) -> Option<BorrowedFd<'_>> {
+        self.sockets.first().map(AsFd::as_fd)
     }
 
     /// If the process has died, the order is lost, and [`Self::next_event`] tells of the death.
@@ -218,7 +229,7 @@ impl Process {
     }
 
     fn leader(&self) -> Option<Thread> {
-        Thread::read(Path::new(&format!("/proc/{0}/task/{0}", self.proc_id?)))
+        self.proc_id.and_then(Thread::leader)
     }
 
     /// Whether each thread of a killed process is exiting, or is blocked in the kernel and will exit when it wakes.
@@ -262,6 +273,10 @@ struct Thread {
 }
 
 impl Thread {
+    fn leader(proc_id: u32) -> Option<Self> {
+        Self::read(Path::new(&format!("/proc/{proc_id}/task/{proc_id}")))
+    }
+
     fn read(directory: &Path) -> Option<Self> {
         let text = fs::read_to_string(directory.join("stat")).ok()?;
         let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
@@ -274,7 +289,13 @@ impl Thread {
     }
 }
 
-pub fn is_readable(socket: &impl std::os::fd::AsFd, limit: Duration) -> bool {
+/// Whether a process has exited or is exiting.
+pub fn has_died(pidfd: &OwnedFd, proc_id: Option<u32>) -> bool {
+    proc_id.and_then(Thread::leader).is_some_and(|leader| leader.is_exiting)
+        || is_readable(pidfd, Duration::ZERO)
+}
+
+pub fn is_readable(socket: &impl AsFd, limit: Duration) -> bool {
     let limit = limit.try_into().expect("a short time");
     poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&limit)).is_ok_and(|ready| ready > 0)
 }

@@ -1,6 +1,6 @@
 //! Drops the mapped pages of a serving process that cannot do so itself, before other hosts may change their files.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use catena_types::Moment;
@@ -19,6 +19,10 @@ impl Watchdog {
     /// `file` came with [`Report::Serving`](super::protocol::Report::Serving).
     pub fn new(file: OwnedFd, device: Arc<Device>) -> std::io::Result<Self> {
         Ok(Self { nodes: MappedNodes::open(file)?, device, missed: Moment::ZERO })
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.nodes.as_fd()
     }
 
     /// Call several times a second.
