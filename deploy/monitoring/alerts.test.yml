@@ -26,6 +26,7 @@ tests:
       - {series: 'catena_drive_unrepairable_total', values: 0x70}
       - {series: 'catena_mount_oldest_call_seconds', values: 11x70}
       - {series: 'catena_mount_errors_total{errno="EDQUOT"}', values: 0+1x70}
+      - {series: 'catena_mount_lacks_syncfs', values: 0x70}
       - {series: 'catena_cluster_free_bytes', values: 16x70}
       - {series: 'catena_cluster_capacity_bytes', values: 100x70}
       - {series: 'catena_volume_failing_schedules', values: 0x70}
@@ -66,6 +67,8 @@ tests:
       - {series: 'catena_mount_oldest_call_seconds{instance="b"}', values: 0+60x40}
       - {series: 'catena_mount_errors_total{errno="EIO", instance="a"}', values: 0x30 1x10}
       - {series: 'catena_mount_errors_total{errno="EIO", instance="b"}', values: 0x30 1x10}
+      - {series: 'catena_mount_lacks_syncfs{instance="a"}', values: 1x40}
+      - {series: 'catena_mount_lacks_syncfs{instance="b"}', values: 1x40}
       - {series: 'catena_cluster_free_bytes', values: 14x40}
       - {series: 'catena_cluster_capacity_bytes', values: 100x40}
       - {series: 'catena_volume_failing_schedules', values: 1x40}
@@ -91,6 +94,7 @@ tests:
           - {labels: '{alertname="CatenaHostPartitioned"}', value: 1}
           - {labels: '{alertname="CatenaCallsStall"}', value: 1}
           - {labels: '{alertname="CatenaApplicationErrors"}', value: 1}
+          - {labels: '{alertname="CatenaSyncfsSavesNothing"}', value: 1}
           - {labels: '{alertname="CatenaDataCorrupt"}', value: 1}
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
           - {labels: '{alertname="CatenaNodeUnreachable"}', value: 1}

@@ -82,6 +82,13 @@ groups:
           summary: "Applications on {{ $value }} mounts got EIO. Data may have been lost"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationerrors
 
+      - alert: CatenaSyncfsSavesNothing
+        expr: count(catena_mount_lacks_syncfs == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "On {{ $value }} mounts, syncfs and sync succeed without making writes durable"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenasyncfssavesnothing
+
       - alert: CatenaDataCorrupt
         expr: increase(catena_drive_unrepairable_total[1h]) > 0
         labels: {severity: critical}

@@ -18,7 +18,7 @@ Its source is still `catena`, which `mount -a` needs. `--syncfs=false` gives a p
 | `umount`, or the last user of a detached mount, while the serving process was frozen or its successor waited for the cluster | The supervisor sees that the kernel no longer has the root, and answers within 0.2 s |
 
 **Still open** before Linux 6.18, without root, and without a loop device, as in most containers. The mount then logs a warning. Only giving up write-behind would help there.
-It also stays open on a mount that was started by the previous release or rolled back to it, until it is unmounted: that release answers `ENOSYS`, and the kernel then never sends the request again, not even after the next upgrade. Nothing warns of that.
+It also stays open on a mount that was started by the previous release or rolled back to it, until it is unmounted: that release answers `ENOSYS`, and the kernel then never sends the request again, not even after the next upgrade. Once this release serves such a mount, it logs a warning and raises [an alert](../../docs/monitoring.md#catenasyncfssavesnothing).
 A page that the mount kept dirty would tell it of a `syncfs`, but the call does not wait for that page: `sync_inodes_sb` returns at once for a file system with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets.
 `FUSE_HAS_SYNCFS`, which lets a privileged plain mount ask for the request, has been accepted for FUSE 7.47. Linux 7.3 has 7.46, so we could not try it.
 

@@ -8,6 +8,7 @@ import select
 import signal
 import tarfile
 import time
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -114,6 +115,23 @@ def test_syncfs_saves_writes_and_stores(lab):
     lab.kill("mount-0")
     found = [in_thread(read_file, lab.path(1, name)).result() for name in ("written", "mapped")]
     expect(found == [data, b"new"], f"the files have {list(map(summary, found))}")
+
+
+@pytest.mark.parametrize("is_plain", [False, True], ids=["fuseblk", "plain"])
+def test_a_mount_tells_the_operator_if_it_was_started_without_syncfs(lab, is_plain):
+    def complains():
+        address = lab.flag("mount-0", "--metrics-listen")
+        with urllib.request.urlopen(f"http://{address}/metrics", timeout=30) as reply:
+            return b"catena_mount_lacks_syncfs 1" in reply.read()
+
+    if is_plain:
+        lab.up("--syncfs=false")
+    else:
+        up_with_syncfs(lab)
+    assert not complains()
+    lab.catena("remount", lab.path(0), "--", "--syncfs=true")
+    told = [complains(), "save nothing on this mount" in lab.log("mount-0")]
+    expect(told == [is_plain] * 2, f"the metric and the log give {told}")
 
 
 def test_syncfs_reports_writes_that_a_crash_has_dropped(lab):

@@ -1,7 +1,7 @@
 //! A mount's metrics: the latency and errors that applications see, and the client's counters. There are thousands
 //! of mounts, so requests are grouped into a few kinds to limit the number of time series.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_client::Client;
@@ -19,6 +19,7 @@ const ERRORS: [(Errno, &str); 3] = [(Errno::IO, "EIO"), (Errno::NOSPC, "ENOSPC")
 pub struct Metrics {
     calls: [Histogram; KINDS.len()],
     errors: [AtomicU64; ERRORS.len()],
+    pub lacks_syncfs: AtomicBool,
 }
 
 /// The request's index in `KINDS`. `None` for requests that wait on purpose, or that no application waits for.
@@ -58,6 +59,7 @@ pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     encoder.gauge("catena_mount_calls", &[], in_progress, "Requests in progress.");
     encoder.gauge("catena_mount_oldest_call_seconds", &[], longest, "How long the oldest of them has taken so far.");
     encoder.gauge("catena_mount_has_leases", &[], health.has_leases, "Its session with every volume is valid.");
+    encoder.gauge("catena_mount_lacks_syncfs", &[], calls.metrics.lacks_syncfs.load(Relaxed), "syncfs saves nothing, though the settings ask for it.");
     encoder.gauge("catena_mount_write_behind_bytes", &[], health.write_behind_bytes, "Written, and not yet on the chains.");
     encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
     encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");

@@ -4,6 +4,7 @@
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use crate::calls::Calls;
 use crate::fuse::{Device, MappedNodes, reply_memory, slots};
 use crate::link::Link;
 use crate::memory::Memory;
-use crate::supervisor::protocol::{MountOptions, Order, REPLACEMENT, RESTART, Report};
+use crate::supervisor::protocol::{MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
 use crate::{Config, metrics, root};
@@ -115,8 +116,12 @@ impl Server {
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());
         let metrics_socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
-        let report =
-            Report::Prepared { options: options.clone(), settings: settings.clone(), proc_id: proc_id() };
+        let report = Report::Prepared {
+            options: options.clone(),
+            settings: settings.clone(),
+            proc_id: proc_id(),
+            answers_syncfs: true,
+        };
         link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
         let table_file = link.await_table()?;
@@ -129,6 +134,13 @@ impl Server {
         let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
             bail!("the supervisor has not sent /dev/fuse");
         };
+        if config.syncfs != Some(false) && !options.read_only && !gets_syncfs(mount.as_ref()) {
+            calls.metrics.lacks_syncfs.store(true, Relaxed);
+            tracing::warn!(
+                "syncfs and sync save nothing on this mount. If an earlier release started it or has served it, \
+                 unmount it and mount it again"
+            );
+        }
         let mut descriptors = descriptors.into_iter();
         let (device_file, slots_file) =
             descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
@@ -211,6 +223,11 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.table.close();
     }
+}
+
+/// A supervisor that tells nothing of its mount is from before the type `fuseblk`.
+fn gets_syncfs(mount: Option<&MountState>) -> bool {
+    mount.is_some_and(|mount| mount.device_number.is_of_block_mount() && !mount.has_lost_syncfs)
 }
 
 /// Has the supervisor drop the mapped pages if this process is not running when it should begin to.

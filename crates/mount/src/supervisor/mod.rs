@@ -80,6 +80,7 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
+    supervisor.has_lost_syncfs = state.has_lost_syncfs;
     supervisor.watchdog =
         descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
     let listener = Listener::bind(state.device_number)?;
@@ -187,6 +188,7 @@ struct Supervisor {
     /// The mount must stop: a signal has come, here or to the serving process, or it has been unmounted.
     is_stopping: bool,
     is_unmounted: bool,
+    has_lost_syncfs: bool,
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
     pid_file: Option<PathBuf>,
@@ -212,6 +214,7 @@ impl Supervisor {
             has_been_signalled: false,
             is_stopping: false,
             is_unmounted: false,
+            has_lost_syncfs: false,
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
             pid_file,
@@ -292,7 +295,8 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared { options, settings, proc_id } => {
+            Report::Prepared { options, settings, proc_id, answers_syncfs } => {
+                process.answers_syncfs = answers_syncfs;
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -322,6 +326,7 @@ impl Supervisor {
             pid_file: self.pid_file.as_ref().map(|path| path.as_os_str().as_bytes().into()),
             oom_score_adjustment: self.oom_score_adjustment,
             notify_socket: std::env::var(NOTIFY_VARIABLE).ok(),
+            has_lost_syncfs: self.has_lost_syncfs,
         }
     }
 
@@ -329,6 +334,7 @@ impl Supervisor {
         let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
+        self.has_lost_syncfs |= !process.answers_syncfs;
         let state = self.serving.is_some().then(|| self.state_of(mount));
         process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
         match self.await_report(process, || Ok(()))? {

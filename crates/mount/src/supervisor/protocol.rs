@@ -74,6 +74,9 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
+        /// A release that does not answers `ENOSYS`, after which the kernel never sends that request again.
+        #[serde(default)]
+        answers_syncfs: bool,
     },
     Resumed {},
     /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).
@@ -114,6 +117,9 @@ pub struct MountState {
     pub oom_score_adjustment: Option<i32>,
     /// The value of [`NOTIFY_VARIABLE`].
     pub notify_socket: Option<String>,
+    /// A process that does not answer `syncfs` has served.
+    #[serde(default)]
+    pub has_lost_syncfs: bool,
 }
 
 /// One end of a Unix socket that carries whole messages, with descriptors.
