@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Deadline};
+use catena_types::heartbeat::TermPosition;
 use catena_types::{Chain, ChainId, Operation, block_pieces};
 use catena_wire::encoding::encode;
 use catena_wire::fuzzing::{Depth, connect};
@@ -38,6 +39,8 @@ enum Script {
     Lane(Vec<storage::Request>, Option<Edit>),
     /// Only a server may ask for a drive's stored bytes.
     ReadStored(storage::Read),
+    /// Only a server may have a volume's position recorded, and ask for it.
+    Position(u8, TermPosition),
 }
 
 pub fn run(input: &[u8]) {
@@ -72,6 +75,14 @@ async fn talk(connection: Option<Connection>, input: &[u8]) {
         Script::ReadStored(read) => {
             endpoint = &CLUSTER.server;
             (2, depths[2], on_lane(storage::Request::ReadStored(read)), None)
+        }
+        Script::Position(volume, position) => {
+            // Volume 0 is being served, and would rightly stop.
+            let volume = u16::from(volume) + 1;
+            let requests =
+                [storage::Request::RecordPosition { volume, position }, storage::Request::Positions(volume)];
+            endpoint = &CLUSTER.server;
+            (2, depths[2], requests.into_iter().flat_map(on_lane).collect(), None)
         }
         Script::Manager(requests, edit) => (0, depths[0], requests.iter().flat_map(frame).collect(), edit),
         Script::Meta(requests, edit) => (1, depths[1], requests.iter().flat_map(frame).collect(), edit),

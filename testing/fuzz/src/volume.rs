@@ -42,7 +42,7 @@ enum Step {
     Rejoin(u8, Vec<Claim>, Vec<PendingAppend>),
     /// Rejoins with the client's unfinished direct records, as a real client does after a failover.
     Reclaim(u8),
-    /// Gives up whatever has been recalled.
+    /// Gives up whatever has been recalled, and answers the queries.
     Oblige(u8),
     Pass(u8),
     Finish(u8),
@@ -67,6 +67,13 @@ enum Step {
     ResumeAndSync(u8, InodeId, Unsynced),
     /// Collects a page of garbage in a cluster of this many chains, and asks whether the sweep may delete a chunk.
     Collect(u8, ChainId, ChunkId),
+    /// Withdraws the oldest call that has no answer.
+    Withdraw,
+    /// The client follows a file's size, and the second announces a change to it.
+    FollowAndAnnounce(u8, u8, InodeId, Option<u64>),
+    /// The client's present session names the second client's as its predecessor, with or without its floor.
+    Inherit(u8, u8, bool),
+    TrimDirtyTails,
 }
 
 #[derive(Deserialize)]
@@ -152,6 +159,7 @@ pub fn play(input: &[u8]) -> Vec<Vec<u8>> {
         rig.settle();
         rig.volume.usage();
     }
+    rig.check_silent_clients_are_not_awaited();
     drop(rig.volume.garbage(Default::default(), 100));
     elect(&rig.store, rig.term + 1, rig.now);
     rig.store.into_values().collect()
@@ -167,6 +175,18 @@ fn elect(store: &BTreeMap<Vec<u8>, Vec<u8>>, term: u64, now: Time) -> Volume {
         Volume::new(Settings { snapshot_step_entries, ..Settings::default() }, term, tree, log, now);
     volume.raise_format_level(FormatLevel::NEWEST);
     volume
+}
+
+fn first_join(client: ClientId) -> Join {
+    Join {
+        client,
+        floor: None,
+        claims: vec![],
+        appends: vec![],
+        is_last_page: true,
+        predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
+    }
 }
 
 fn new_inode(kind: Kind) -> NewInode {
@@ -221,21 +241,26 @@ impl Rig<'_> {
         self.source.learn("InodeId", parent.0);
         for client in 0..CLIENTS {
             let kind = if client == 0 { Kind::Directory } else { Kind::File };
-            let join = Join {
-                client: self.identity(client),
-                floor: None,
-                claims: vec![],
-                appends: vec![],
-                is_last_page: true,
-                predecessors: Vec::new(),
-                newest_level: FormatLevel::NEWEST,
-            };
+            let join = first_join(self.identity(client));
             self.post(Some(client), Request::Join(join));
             self.settle();
             let inode = new_inode(kind);
             self.call(client, None, vec![], Operation::Create { parent, name: vec![client + 1], inode });
             self.settle();
         }
+    }
+
+    /// Whatever the clients have done, the volume must stop waiting for their claims once they have expired.
+    fn check_silent_clients_are_not_awaited(&mut self) {
+        self.store_is_up = true;
+        for _ in 0..15 {
+            // One client is heard, or the leader would take itself for cut off.
+            self.post(None, Request::Join(first_join(ClientId(0x1234_5678_9abc))));
+            self.now.moment = self.now.moment + Duration::from_secs(1);
+            self.volume.tick(self.now);
+            self.settle();
+        }
+        assert!(!self.volume.awaits_claims());
     }
 
     fn take(&mut self, step: Step) {
@@ -338,6 +363,24 @@ impl Rig<'_> {
                 page.large.into_iter().for_each(|(number, _)| self.volume.collected_large(number));
                 self.volume.is_garbage(chain, chunk);
             }
+            Step::Withdraw => {
+                let Some((&ticket, call)) = self.calls.first_key_value() else { return };
+                self.post(
+                    self.senders[ticket as usize],
+                    Request::Call(Call { withdraw: true, ..call.clone() }),
+                );
+            }
+            Step::FollowAndAnnounce(client, announcer, inode, end) => {
+                self.complete(client, Operation::FollowSize { inode });
+                self.call(announcer, None, vec![], Operation::AnnounceSize { inode, end });
+            }
+            Step::Inherit(client, from, has_floor) => {
+                let (floor, predecessors) =
+                    (has_floor.then(|| self.peer(client).joined), vec![self.identity(from)]);
+                let join = Join { floor, predecessors, ..first_join(self.identity(client)) };
+                self.post(Some(client), Request::Join(join));
+            }
+            Step::TrimDirtyTails => self.volume.trim_dirty_tails(),
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
                 self.term += 1;
@@ -348,7 +391,9 @@ impl Rig<'_> {
     }
 
     fn identity(&mut self, client: u8) -> ClientId {
-        ClientId(self.peer(client).takeovers * u64::from(CLIENTS) + u64::from(client % CLIENTS))
+        // Only a mount is asked to confirm its locks.
+        let kind = if client % CLIENTS == 2 { MOUNT_BIT } else { 0 };
+        ClientId(kind | (self.peer(client).takeovers * u64::from(CLIENTS) + u64::from(client % CLIENTS)))
     }
 
     /// Makes a call, and has the other clients give up what it waits for.
@@ -503,11 +548,24 @@ impl Rig<'_> {
         self.post(Some(client), Request::Poll(poll));
         self.settle();
         for notice in std::mem::take(&mut self.peer(client).notices) {
-            if let Notice::Recall(Recall { inode, serial, names, mode, unlinked }) = notice {
-                let release =
-                    Release { inode, serial, names, mode, forget: unlinked, abandon: false, follows: false };
-                self.call(client, None, vec![release], Operation::Release);
-            }
+            let (releases, answer) = match notice {
+                Notice::Recall(Recall { inode, serial, names, mode, unlinked: forget }) => {
+                    let release =
+                        Release { inode, serial, names, mode, forget, abandon: false, follows: false };
+                    (vec![release], Operation::Release)
+                }
+                Notice::QuerySize { inode, serial: query } => {
+                    (vec![], Operation::ReportSize { inode, query, size_and_time: None })
+                }
+                Notice::SizeChanged { inode, serial: query } => {
+                    (vec![], Operation::ConfirmSize { inode, query, follows: query.0 % 4 > 0 })
+                }
+                Notice::QueryLocks { inode, serial: query } => {
+                    (vec![], Operation::ConfirmLocks { inode, query })
+                }
+                Notice::RecallRange { .. } => continue,
+            };
+            self.call(client, None, releases, answer);
         }
     }
 
