@@ -140,6 +140,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
+| [A reader of truncated files could fail a snapshot, and hold up its tree's writers for 30 s](reader-failed-a-snapshot.md) | security |
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |

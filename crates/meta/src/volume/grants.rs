@@ -224,6 +224,7 @@ impl Volume {
         let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
             && !hold.mode_recalled
             && !self.waiters.is_blocked(inode)
+            && !self.barrier_withholds(inode, Want::Cache)
             && !self.tree.is_being_written(inode)
             && !self.jobs.is_busy(inode)
             && !self.backlogs.is_pending(inode)

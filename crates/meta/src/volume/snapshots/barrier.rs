@@ -8,6 +8,7 @@
 //! This is the one case in which a waiting call holds something. It cannot deadlock, because no client needs a new
 //! lease or entry in order to answer a recall. A barrier is not stored: after a failover, the retried call begins again.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId, Moment};
@@ -15,6 +16,7 @@ use catena_wire::meta::{Error, Kind, Operation, VolumeId, Want};
 
 use super::changed_entries;
 use crate::tree::{MemberSet, Taint, Tree};
+use crate::volume::leases::Right;
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, AttemptError, Volume};
 
@@ -43,13 +45,14 @@ struct Barrier {
     members: MemberSet,
     /// The directories that have yet to be read, each with the cookie to go on from.
     unread: Vec<(InodeId, u64)>,
+    has_recalled_readers: bool,
 }
 
 impl Barrier {
     fn new(call: (ClientId, u64), root: InodeId, began: Moment) -> Self {
         let mut members = MemberSet::default();
         members.insert(root);
-        Self { call, root, began, members, unread: vec![(root, 0)] }
+        Self { call, root, began, members, unread: vec![(root, 0)], has_recalled_readers: false }
     }
 
     fn walk_one_step(&mut self, tree: &Tree, budget: usize) -> Result<(), Error> {
@@ -106,6 +109,10 @@ impl Volume {
             written.filter(|&inode| self.is_behind_barrier(inode)).partition(is_in_use);
         let mut result =
             if unrepaired.len() > MAX_REPAIRS_AT_ONCE { Err(self.wait_for_time()) } else { Ok(()) };
+        // All at once, or a slow reader would delay each group of repairs. The barrier withholds new leases.
+        if self.barriers.current.as_mut().is_some_and(|it| !replace(&mut it.has_recalled_readers, true)) {
+            unrepaired.iter().for_each(|&inode| _ = self.recall(inode, Right::MODES, None));
+        }
         unrepaired.truncate(MAX_REPAIRS_AT_ONCE);
         for inode in unrepaired.into_iter().chain(in_use) {
             match self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail)) {

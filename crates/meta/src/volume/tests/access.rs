@@ -370,3 +370,63 @@ fn a_guest_cannot_stop_a_volume_after_a_failover_by_leaving_its_claims_to_an_exp
     let ticket = rig.send(B, unlink("file"));
     assert_is_one_lease_or_two(rig.wait_beside(ticket, |_| ()));
 }
+
+#[test]
+fn a_guest_cannot_fail_a_snapshot_by_caching_its_truncated_files_anew() {
+    let mut rig = Rig::with_snapshots();
+    let Ok(Reply::Joined(Joined { join_serial, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    let files = Vec::from_iter((0..20).map(|number| {
+        let inode = rig.make_written(&format!("file-{number}"), 100);
+        rig.call(A, truncate(inode, 50)).unwrap();
+        rig.call_as_guest(join_serial, acquire(inode, Want::Read)).unwrap();
+        inode
+    }));
+    let (snapshot, mut sequence) = (rig.send(B, create_snapshot(ROOT, "s")), 1);
+    let waited = rig.wait_beside(snapshot, |rig| {
+        let serial = Serial(u64::MAX);
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
+        rig.pass(2 * SECOND);
+        for &inode in &files {
+            let (names, mode, forget, abandon, follows) = (true, true, false, false, false);
+            let release = Release { inode, serial, names, mode, forget, abandon, follows };
+            // The call that waits has the release unblock the file.
+            for (releases, operation) in [
+                (vec![], acquire(inode, Want::Read)),
+                (vec![release], Operation::Release),
+                (vec![], acquire(inode, Want::Status)),
+            ] {
+                sequence += 1;
+                let (client, oldest_in_flight, withdraw) = (A, 0, false);
+                let call =
+                    Call { client, join_serial, sequence, oldest_in_flight, releases, operation, withdraw };
+                rig.post_as_guest(Request::Call(call));
+            }
+        }
+        while !rig.jobs.is_empty() {
+            rig.finish(Ok(Layout::default()));
+        }
+    });
+    assert!(waited <= 3 * SECOND, "{waited:?}");
+}
+
+#[test]
+fn a_slow_reader_of_many_truncated_files_delays_a_snapshot_only_once() {
+    let mut rig = Rig::with_snapshots();
+    for number in 0..2000 {
+        let inode = rig.make_written(&format!("file-{number}"), 100);
+        rig.call(A, truncate(inode, 50)).unwrap();
+    }
+    rig.peer(A).behaviour = Behaviour::Manual;
+    let snapshot = rig.send(B, create_snapshot(ROOT, "s"));
+    let waited = rig.wait_beside(snapshot, |rig| {
+        rig.pass(3 * SECOND);
+        rig.notices(A).into_iter().for_each(|notice| rig.answer_notice(A, notice));
+        for _ in 0..20 {
+            while !rig.jobs.is_empty() {
+                rig.finish(Ok(Layout::default()));
+            }
+            rig.pass(TICK);
+        }
+    });
+    assert_eq!(waited, SECOND);
+}
