@@ -362,6 +362,23 @@ def test_a_mapping_is_current_while_its_host_truncates_the_file(lab, modified):
         assert os.pread(theirs, last + 1, 0) == value * (last + 1)
 
 
+def test_a_mapping_reaches_the_end_of_a_file_that_was_extended_during_its_read_ahead(lab):
+    def extend(name):
+        descriptor = opened(lab.path(0, name))
+        for trial in range(100):
+            os.ftruncate(descriptor, 8 * PAGE)
+            mapping = Mapping(descriptor, 16 * PAGE)
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+            time.sleep(trial % 10 / 10_000)
+            os.ftruncate(descriptor, 16 * PAGE)
+            mapping.try_load(15 * PAGE, 1)
+            mapping.unmap()
+
+    lab.up(mounts=1)
+    outcomes = [call.outcome(120) for call in [in_process(extend, f"file-{number}") for number in range(4)]]
+    expect(outcomes == [None] * 4, f"loads from inside the files give {outcomes}")
+
+
 def test_a_hidden_caller_with_modified_pages_can_truncate_the_file_to_its_size(lab):
     lab.up(hidden_callers=True)
     ours, mapping, theirs = mapped_by_one_host(lab, "new")

@@ -383,7 +383,7 @@ impl Core {
         }
         // The call may wait for the recall of a lease that another thread gets meanwhile.
         state.pages.kept_by = None;
-        let errors = state.errors.counts();
+        let (errors, ended_epoch) = (state.errors.counts(), state.ended_epoch);
         drop(state);
         releases.extend(self.release_early(inode, true, false));
         let operation = Operation::SetAttributes { inode: inode.id, changes };
@@ -391,6 +391,8 @@ impl Core {
             inode.session.call_checking(releases, operation, || check(&inode.state.lock()))?;
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
+        // The reply can overtake that to the commit with which another thread has given the file up.
+        inode.wait_while(&mut state, |state| state.is_giving_up_mode).map_err(Error::after_partial_change)?;
         self.apply_info(inode, &mut state, &info, ticket.sent);
         if let Some(owner) = &mut state.owner {
             owner.has_gone_ahead |= changes.then_own;
@@ -402,6 +404,11 @@ impl Core {
         if changes.size == Some(0) && !changes.only_grow {
             state.errors.record_emptied(&errors);
             state.save();
+        }
+        if state.ended_epoch != ended_epoch {
+            // The reply may lack what this client then published.
+            drop(state);
+            return self.status(inode).map_err(Error::after_partial_change);
         }
         Ok(state.merged(info.attributes))
     }
