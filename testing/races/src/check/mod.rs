@@ -48,7 +48,9 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
             let answer = if was_cut_short(call) { &Answer::Done } else { &call.answer };
             Vec::from_iter(attributes::step(call, answer).filter(|_| call.inode == Some(inode)))
         };
-        verdicts.push(judge::<attributes::Attributes>(events(calls, steps)));
+        let mut on_attributes = events(calls, steps);
+        on_attributes.extend(events_of_failed_locks(calls, inode));
+        verdicts.push(judge::<attributes::Attributes>(on_attributes));
         verdicts.push(judge::<contents::Contents>(events_of_contents(geometry, calls, inode)));
     }
     let gravity = |verdict: &Verdict| match verdict {
@@ -228,6 +230,25 @@ fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event
         steps(call).into_iter().map(move |step| Event { call: index, step, time: time.clone(), is_optional })
     };
     calls.iter().enumerate().flat_map(of_call).collect()
+}
+
+/// Meta may have granted a lock to a host that then expired before it heard so. The lock is gone once the call has failed.
+fn events_of_failed_locks(calls: &[Call], inode: u64) -> Vec<Event<attributes::Step>> {
+    let mut events = Vec::new();
+    for (index, call) in calls.iter().enumerate() {
+        if let Request::Lock(LockKind::Read | LockKind::Write) = call.request
+            && call.inode == Some(inode)
+            && call.may_expire()
+            && call.errno() == Some(libc::EIO)
+            && let Some(grant) = attributes::step(call, &Answer::Done)
+        {
+            let after = call.time.end + Duration::from_nanos(1);
+            let release = attributes::Step::Unlock { thread: call.thread };
+            events.push(Event { call: index, step: grant, time: call.time.clone(), is_optional: true });
+            events.push(Event { call: index, step: release, time: after..after, is_optional: false });
+        }
+    }
+    events
 }
 
 fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Event<contents::Step>> {

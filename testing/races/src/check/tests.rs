@@ -232,6 +232,15 @@ fn a_truncate_that_fails_after_a_failed_write_reports_no_loss_of_a_later_write()
 }
 
 #[test]
+fn a_lock_that_fails_with_its_hosts_lease_excludes_others_only_during_the_call() {
+    let lock =
+        |thread, time, errno| call(thread, time, Request::Lock(LockKind::Write), Answer::Failed(errno));
+    let history = |time| [Call { is_frail: true, ..lock(0, 2..5, libc::EIO) }, lock(1, time, libc::EAGAIN)];
+    assert!(is_explained(SMALL, &history(3..4)));
+    assert!(!is_explained(SMALL, &history(0..1)) && !is_explained(SMALL, &history(6..7)));
+}
+
+#[test]
 fn only_one_of_two_rivals_wins_a_name_or_a_lock() {
     let exclusive = Request::Open('a', Opening { create: true, exclusive: true, ..Opening::default() });
     let lock = Request::Lock(catena_client::LockKind::Write);
