@@ -52,11 +52,16 @@ fn a_server_that_stops_is_left_out_until_it_returns() {
 #[test]
 fn a_handshake_that_never_ends_holds_up_no_read() {
     let cluster = Cluster::with_a_chunk();
-    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
-    let stranger = Member { target: TargetId(9), address: frozen.local_addr().unwrap() };
-    cluster.change_to(CHAIN, vec![stranger, cluster.members[1]]);
-    cluster.read_many(100);
-    assert!(cluster.client.counters().hedges_won >= 1);
+    let mut frozen = Vec::new();
+    // On a busy host a hedge can meet the server first. It is then known to be down, and no read ever waits for it.
+    eventually(|| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (target, address) = (TargetId(9 + frozen.len() as u64), listener.local_addr().unwrap());
+        frozen.push(listener);
+        cluster.change_to(CHAIN, vec![Member { target, address }, cluster.members[1]]);
+        cluster.read_many(100);
+        cluster.client.counters().hedges_won >= 1
+    });
     eventually(|| !cluster.client.looks_healthy(CHAIN));
 }
 

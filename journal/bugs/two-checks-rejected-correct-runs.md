@@ -1,0 +1,14 @@
+# Two checks rejected correct runs
+
+**Status:** fixed. **Kind:** broken promise. **Area:** other.
+
+**How it showed.** `a_handshake_that_never_ends_holds_up_no_read` failed in CI on a busy machine, and in 2 of 150 runs on a starved core. `races --faults expiry` rejected an `EAGAIN` although no host had been told that it held the lock.
+
+**Cause.** Both were the test's.
+
+- The first demands a hedge that wins. On a busy host, a hedge of a slow read could be the first request to reach the frozen server. The server was then known to be down, and no read ever waited for it.
+- Meta had granted the lock to a host that was cut off before the answer arrived. That host's call failed with `EIO` when its lease ended, and races took a failed call for one that had never held the lock.
+
+**Fix.** The first test adds another frozen server until a read has gone to one first. Races lets such a lock be held during its call, and demands that it is gone afterwards.
+
+**Test.** The first passed 300 runs on a starved core. For the second, `a_lock_that_fails_with_its_hosts_lease_excludes_others_only_during_the_call` in `testing/races/src/check/tests.rs`.
