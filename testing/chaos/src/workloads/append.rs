@@ -175,13 +175,14 @@ fn may_count(history: &History, look: &Call, missing: &[&Call]) -> bool {
 }
 
 /// An owner's own readers see a record that is still being committed, and so one whose append then fails with its host.
-fn may_vanish(history: &History, append: &Call) -> bool {
+/// Once the append has failed, they see the record only if it is going to stay.
+fn may_vanish(history: &History, append: &Call, look: &Call) -> bool {
     let timeline = &history.timeline;
     let was_cut_short = || {
         timeline.crashed_during(append)
             || timeline.losses_during(append.host, append.start, append.end).next().is_some()
     };
-    history.may_be_lost(append) || !append.answered() && was_cut_short()
+    history.may_be_lost(append) || !append.answered() && look.start <= append.end && was_cut_short()
 }
 
 impl<'a> Log<'a> {
@@ -291,7 +292,7 @@ impl<'a> Log<'a> {
                     let found = self.offsets.get(&record.stamp);
                     let append = appends.get(&record.stamp).map(|(_, append)| *append);
                     if found.is_none()
-                        && append.is_some_and(|it| it.host == look.host && may_vanish(history, it))
+                        && append.is_some_and(|it| it.host == look.host && may_vanish(history, it, look))
                     {
                         astray.insert(look.handle);
                         return None;
@@ -400,6 +401,17 @@ mod tests {
                 NEVER - 1;
             assert_eq!(audited(&scanning(&sketch, &[1], Rest::EndOfFile), &[], Rest::EndOfFile), expected);
         }
+    }
+
+    #[test]
+    fn a_record_that_is_seen_after_its_append_has_failed_must_stay() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "log");
+        sketch.through(file, Request::Append { length: 100, stamp: 1 }, Reply::Failed(libc::EIO)).end += 10;
+        sketch.hit(0);
+        let seen = scanning(&sketch, &[1], Rest::EndOfFile);
+        assert_eq!(audited(&seen, &[1], Rest::EndOfFile), "");
+        assert!(audited(&seen, &[], Rest::EndOfFile).contains("vanished"));
     }
 
     #[test]

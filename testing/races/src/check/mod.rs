@@ -303,6 +303,9 @@ fn doubt(change: &Call, on_file: &[&Call]) -> Option<Range<Duration>> {
     let mut words = later.filter(|call| tells(call) || matches!(call.request, Sync | Close));
     let word = words.next().filter(|word| word.errno().is_some())?;
     // A kill drops nothing. The change may stay buffered, and be lost only later.
-    let next = words.find(|next| word.was_killed && !next.was_killed).filter(|next| next.errno().is_some());
-    Some(change.time.start..next.unwrap_or(word).time.end)
+    match words.find(|next| word.was_killed && !next.was_killed) {
+        Some(next) if next.errno().is_some() => Some(change.time.start..next.time.end),
+        Some(_) if change.errno().is_none() => None,
+        _ => Some(change.time.start..word.time.end),
+    }
 }

@@ -124,6 +124,21 @@ fn a_killed_callers_write_that_its_own_host_has_read_may_be_lost_only_if_its_syn
 }
 
 #[test]
+fn a_kill_does_not_excuse_the_loss_of_an_earlier_write_whose_sync_succeeds() {
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let failed = || Answer::Failed(libc::EIO);
+    let history = |synced| {
+        [
+            frail(write(0, 0..1, 0, 1..3)),
+            frail(Call { was_killed: true, answer: failed(), ..write(0, 2..3, 0, 3..5) }),
+            frail(call(0, 4..5, Request::Sync, synced)),
+            read(6..7, &[]),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(failed())) && !is_explained(SMALL, &history(Answer::Done)));
+}
+
+#[test]
 fn emptying_a_file_clears_its_loss() {
     let may_report = |truncate| {
         let lost = Call { is_frail: true, ..write(0, 0..1, 0, 1..3) };
