@@ -65,6 +65,14 @@ pub struct Options {
     pub flags: Vec<Flag>,
 }
 
+impl Options {
+    /// Tests meet the type of mount that most users do, unless `CATENA_SYNCFS=false` asks for the other.
+    pub fn for_tests(self) -> Self {
+        let is_refused = std::env::var_os("CATENA_SYNCFS").is_some_and(|value| value == "false");
+        Self { syncfs: self.syncfs.or(Some(!is_refused)), ..self }
+    }
+}
+
 /// An extra command-line argument for every node of a kind.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flag {

@@ -43,9 +43,7 @@ impl ScratchLab {
         let root = tempfile::Builder::new().prefix("catena-lab-").tempdir();
         let root = root.context("cannot create a temporary directory; set TMPDIR")?;
         fill(root.path())?;
-        // Tests must meet the same type of mount as users do.
-        let options = Options { syncfs: options.syncfs.or(Some(true)), ..options.clone() };
-        let lab = Lab::create(root.path(), binary.as_ref(), &options)?;
+        let lab = Lab::create(root.path(), binary.as_ref(), &options.clone().for_tests())?;
         let watchdog = watchdog(binary.as_ref(), &root.keep())?;
         let scratch = Self { lab, watchdog, _permit: permit };
         scratch.up()?;

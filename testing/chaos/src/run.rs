@@ -67,13 +67,13 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
             &Options {
                 etcd: true,
                 mounts: Some(4),
-                syncfs: Some(true),
                 // The servers' caches are so small that reads keep meeting the faults of the drives. The
                 // mounts' caches hold the files that are checked, so that a stale one would be found.
                 cache_mib: Some(1),
                 flags: vec![Flag { kind: Kind::Mount, argument: "--cache-mib=64".into() }],
                 ..Options::default()
-            },
+            }
+            .for_tests(),
         )?,
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));
