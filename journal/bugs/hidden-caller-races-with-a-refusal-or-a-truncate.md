@@ -21,4 +21,4 @@ make a read [stop short](false-end-of-file-at-the-remembered-size.md).
 
 **Test.** `a_write_at_an_old_size_does_not_clear_an_append_that_it_has_overtaken` and `a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate` in
 `crates/mount/src/kernel/tests.rs`. `test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size` in `testing/regressions/test_stale_kernel_state.py`
-holds the caller up with a real-time process on its core, and is expected to fail.
+holds the caller up at the lowest priority behind busy processes, and is expected to fail.

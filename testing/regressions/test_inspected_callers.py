@@ -132,8 +132,14 @@ def test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ri
     expect(outcome == 4 and read_file(there) == b"theirsours", f"the append gives {outcome!r}")
 
 
-@known_issue("noappend-write-is-appended", sometimes=True)  # Before Linux 6.9 the kernel refuses the flag.
+def require_flags(flags):
+    if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, flags), OSError):
+        pytest.skip("the kernel has no RWF_NOAPPEND")
+
+
+@known_issue("noappend-write-is-appended")
 def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
+    require_flags(RWF_NOAPPEND)
     lab.up(hidden_callers=True)
     here, there = lab.paths("file")
     write_file(here, b"head")
@@ -156,8 +162,7 @@ def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappen
     write_file(there, b"theirs", 0)
     os.fstat(descriptor)
     record = {"append": b"1", "longer append": b"123"}.get(next_call, b"")
-    if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, flags), OSError):
-        pytest.skip("the kernel has no RWF_NOAPPEND")
+    require_flags(flags)
 
     def submit():
         write = AsyncIo.write(descriptor, b"X", 0, flags)

@@ -514,8 +514,8 @@ def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=
     lab.each("pause", *lab.servers())
     read = in_thread(read_into, source, array, 0, MIB, caller)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
-    other_call = in_thread(meanwhile)
-    other_call.has_ended(seconds)
+    other_call = in_thread(meanwhile).settle(1)
+    other_call.has_ended(seconds - 1)
     lab.each("resume", *lab.servers())
     other_call.result()
     count = read.outcome()
@@ -546,6 +546,22 @@ def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
+def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
+    lab.up(hidden_callers=True)
+    write_file(lab.path(0, "file"), bytes(PAGE))
+
+    def work(worker):
+        descriptor = opened(lab.path(worker % 2, "file"))
+        mapping = Mapping(descriptor, PAGE)
+        for count in range(1, 101):
+            mapping.store(64 * worker, number(count))
+            assert os.pread(descriptor, 8, 64 * worker) == number(count)
+            time.sleep(0.01)
+
+    calls = [in_process(work, worker) for worker in range(4)]
+    expect(all(call.outcome(40) is None for call in calls), "the calls take for ever, or fail")
+
+
 def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
     lab.up(hidden_callers=True)
     write_file(lab.path(1, "source"), b"s" * MIB)
@@ -561,7 +577,7 @@ def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
     expect(read.outcome() == MIB and buffer.raw == b"s" * MIB, f"the read gives {read.outcome()}")
 
 
-@known_issue("valid-calls-fail-with-no-fault", sometimes=True)
+@known_issue("valid-calls-fail-with-no-fault", sometimes=True)  # The kernel may write the page back early.
 def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(lab):
     start_for(lab, "hidden")
     write_file(lab.path(1, "source"), b"s" * PAGE)
@@ -587,7 +603,7 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab
     lab.each("pause", *lab.servers())
     read = in_thread(read_into, source, array, 0, MIB, "visible")
     wait_until(lambda: calls_in_progress(lab, "mount-2"), "the read waits")
-    in_thread(Mapping, target, PAGE).has_ended(7)
+    in_thread(Mapping, target, PAGE).has_ended(20)
     lab.each("resume", *lab.servers())
     if read.outcome() == MIB and attempt(array.sync) is None:
         expect(read_file(lab.path(1, "array")) == b"s" * MIB, "the bytes that were read are gone")

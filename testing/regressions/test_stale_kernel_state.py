@@ -1,5 +1,6 @@
 """What the kernel remembers of a file, its pages, size and place, after another host has changed it."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -751,33 +752,25 @@ def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_sho
 
 @known_issue("hidden-caller-races-with-a-refusal-or-a-truncate", sometimes=True)
 def test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size(lab):
-    cores = os.sched_getaffinity(0)
-    core = {max(cores)}
-    os.sched_setaffinity(0, cores - core or cores)  # The lab must not wait for that core.
     lab.up(hidden_callers=True)
     here, there = lab.paths("file")
     write_file(there, b"old")
     reader, writer = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
-    ours = os.open(here, os.O_WRONLY)
-
-    def truncate():
-        os.sched_setaffinity(0, core)
-        os.ftruncate(ours, 0)
-
-    def occupy_the_core():
-        os.sched_setaffinity(0, core)
-        attempt(os.sched_setscheduler, os.getpid(), os.SCHED_FIFO, os.sched_param(1))
-        end = time.monotonic() + 0.5
-        while time.monotonic() < end:
-            pass
-
+    ours, core = os.open(here, os.O_WRONLY), {max(os.sched_getaffinity(0))}
     lab.signal(signal.SIGSTOP, "meta-0")
-    truncating = in_process(truncate)
-    assert not truncating.has_ended(0.1)
-    in_process(occupy_the_core).has_ended(0.1)
+    truncating = in_thread(os.ftruncate, ours, 0).settle(0.1)
+    # At this priority, a thread that wakes waits for a second or so behind each busy process on its core.
+    os.sched_setscheduler(truncating.pid, os.SCHED_IDLE, os.sched_param(0))
+    busy = [lab.spawn("sh", "-c", "while :; do :; done") for _ in range(2)]
+    for call in (truncating, *busy):
+        os.sched_setaffinity(call.pid, core)
     lab.signal(signal.SIGCONT, "meta-0")
     assert eventually(lambda: os.fstat(writer).st_size == 0, 20)
     os.pwrite(writer, b"new", 0)
+    for process in busy:
+        process.kill()
+    with contextlib.suppress(ProcessLookupError):
+        os.sched_setscheduler(truncating.pid, os.SCHED_OTHER, os.sched_param(0))
     truncating.result()
     found = read_asynchronously(reader, 0, 3)
     expect(found == b"new", f"a read after the truncate and the write gives {found}")

@@ -149,8 +149,12 @@ class Lab:
 
     def signal(self, number, *nodes):
         """Signals the nodes at almost one moment. For a mount, it reaches only the serving process."""
-        for pid in [self.pid(node) for node in nodes]:
+        pids = [self.pid(node) for node in nodes]
+        for pid in pids:
             os.kill(pid, number)
+        # A process's other threads go on serving until one of them has had a core to take the signal on.
+        if number == signal.SIGSTOP:
+            wait_until(lambda: all(map(is_stopped, pids)), f"{nodes} have stopped")
 
     def kill(self, *nodes):
         """Kills the nodes so that none of them sees another die."""
@@ -194,6 +198,13 @@ class Lab:
         with open(self.drive(server) / "data-0", "r+b", buffering=0) as file:
             os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset)
             os.fsync(file.fileno())
+
+
+def is_stopped(pid):
+    try:
+        return all(process_fields(thread)[0] not in "RS" for thread in os.listdir(f"/proc/{pid}/task"))
+    except (FileNotFoundError, ProcessLookupError):
+        return not Path(f"/proc/{pid}").exists()
 
 
 def process_fields(pid):
