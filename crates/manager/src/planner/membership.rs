@@ -307,6 +307,9 @@ impl Planner {
                 self.proven_successors.remove(&chain.id);
             }
             if !chain.is_suspect {
+                if is_suspect {
+                    chain.stop_counting_former_holders_as_absent();
+                }
                 // A replica left unreconciled by an earlier outage has missed what the members have committed since.
                 for replica in chain.unreconciled.clone() {
                     if !chain.has_heir(replica.target) {

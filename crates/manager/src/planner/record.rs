@@ -339,6 +339,15 @@ impl ChainRecord {
         self.absentees.retain(|it| !(it.is_former_holder() && is_stale(it)));
     }
 
+    /// Call it when the chain becomes unproven, so that it waits for all its former holders and compares them. It has taken
+    /// no write without them, so none needs an absentee's protection, unless the operator has yet to decide on its copy.
+    pub(super) fn stop_counting_former_holders_as_absent(&mut self) {
+        let holders = Vec::from_iter(self.former_holders());
+        self.absentees.retain(|it| {
+            it.is_former_holder() || it.stage == AbsenteeStage::Diverged || !holders.contains(&it.target)
+        });
+    }
+
     pub(super) fn has_absentee(&self, target: TargetId) -> bool {
         self.absentees.iter().any(|it| it.target == target && !it.is_former_holder())
     }

@@ -66,8 +66,8 @@ impl Planner {
             return Vec::new();
         }
         let uncompared = chain.heirs.iter().chain(&chain.unreconciled).map(|membership| membership.target);
-        let holders = uncompared.chain(chain.former_holders());
-        let mut copies = BTreeSet::from_iter(holders.filter(|&target| !chain.has_absentee(target)));
+        let uncompared = uncompared.filter(|&target| !chain.has_absentee(target));
+        let mut copies = BTreeSet::from_iter(uncompared.chain(chain.former_holders()));
         if trusted == Trusted::OlderCopies {
             let older =
                 self.fleet.targets.values().filter(|it| it.report.chain_inventory(chain.id).is_some());

@@ -121,6 +121,45 @@ fn a_lone_member_that_has_restarted_may_take_a_fence_only_if_it_has_provably_los
     }
 }
 
+/// All of `CHAIN` dies. The head restarts, and takes a fence alone.
+fn fenced_alone() -> (Cluster, [usize; 3]) {
+    let (mut cluster, members @ [head, ..]) = with_members(3);
+    cluster.set(0..3, State::Killed);
+    cluster.restart(head);
+    cluster.until(seconds(20), |cluster| cluster.members(CHAIN) == [head]);
+    while !cluster.chain(CHAIN).unreconciled.is_empty() {
+        cluster.note(head, CHAIN, Note::BlockedByHeirs);
+        cluster.run(ms(300));
+    }
+    (cluster, members)
+}
+
+#[test]
+fn a_fence_on_a_lone_member_does_not_let_two_drives_outvote_the_third() {
+    let (mut cluster, [head, middle, tail]) = fenced_alone();
+    [head, middle].into_iter().for_each(|index| reboot(&mut cluster, index));
+    cluster.run(seconds(1));
+    assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, format!("storage-{tail}"));
+    cluster.nodes[tail].is_ahead = true;
+    reboot(&mut cluster, tail);
+    cluster.until(seconds(4), |cluster| cluster.takes_writes(CHAIN));
+    assert_eq!(cluster.members(CHAIN)[0], tail);
+}
+
+#[test]
+fn the_operator_can_trust_the_other_holders_if_a_lone_member_is_destroyed_after_a_fence() {
+    let (mut cluster, [head, middle, tail]) = fenced_alone();
+    cluster.restart_with_empty_drives(head);
+    for index in [middle, tail] {
+        // They had staged a write that had not reached the head's drive.
+        cluster.nodes[index].highest = version(9);
+        cluster.restart(index);
+    }
+    assert_waits(&mut cluster);
+    trust(&mut cluster);
+    cluster.until_replicated(seconds(10));
+}
+
 fn version(sequence: u64) -> Version {
     Version { chain: ChainVersion(1), sequence }
 }
