@@ -169,6 +169,23 @@ def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_w
     expect_refusal_before_serving(lab)
 
 
+def test_meta_does_not_wait_after_a_power_cut_for_a_drive_that_failed_long_before(lab):
+    lab.up(servers=5, drives=2, mounts=1)
+    dies_in_the_cut, *survivors = lab.servers()
+    lab.do("drive-fault", survivors[-1], "--drive", 0, "dead")
+    for number in range(20):
+        write_file(lab.path(0, f"file-{number}"), b"data")
+    wait_until(lambda: lab.status()["servers"][-1]["targets"][0]["chains"] == 0, "it has left its chains")
+    assert lab.becomes_healthy()
+    lab.kill("meta-0")
+    lab.power_cut(*survivors, dies_in_the_cut)
+    start(lab, *survivors)
+    wait_until(lambda: lab.status()["unproven"], "chains wait for the server that died")
+    start(lab, "meta-0")
+    made = attempt(os.mkdir, lab.path(0, "new"))
+    expect(made is None, f"though only one witness can be missing, mkdir gives {made!r}")
+
+
 def test_a_drive_that_returns_late_shows_the_loss_however_far_the_old_copy_has_come(lab):
     lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
     first, others = make_one_server_no_witness(lab)

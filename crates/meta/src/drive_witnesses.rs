@@ -52,7 +52,7 @@ impl<'a> DriveWitnesses<'a> {
             let may_be_unnoticed = !status.unavailable.is_empty()
                 && 2 * silent > status.servers.len()
                 && began.elapsed() < OUTAGE_NOTICED_AFTER;
-            if silent < WITNESSES || status.unproven.is_empty() && !may_be_unnoticed {
+            if silent < WITNESSES || self.awaited(&status) < WITNESSES && !may_be_unnoticed {
                 return Ok(seen);
             }
             if !std::mem::replace(&mut has_warned, true) {
@@ -92,6 +92,18 @@ impl<'a> DriveWitnesses<'a> {
 
     fn silent(&self, status: &Status) -> Vec<SocketAddr> {
         status.servers.iter().map(|server| server.address).filter(|it| !self.heard.contains(it)).collect()
+    }
+
+    /// How many of the silent servers have a drive that an unproven chain waits for. A large cluster always has others:
+    /// servers that died long ago, or have a drive that did.
+    fn awaited(&self, status: &Status) -> usize {
+        let drives = status.unproven.iter().flat_map(|chain| &chain.waiting_for);
+        let names = BTreeSet::from_iter(drives.map(|drives| &drives.server));
+        status
+            .servers
+            .iter()
+            .filter(|it| names.contains(&it.name) && !self.heard.contains(&it.address))
+            .count()
     }
 
     async fn ask(&mut self, status: &Status) -> anyhow::Result<Vec<LogPosition>> {
