@@ -61,9 +61,10 @@ impl Planner {
         let resolution = self.resolving.remove(&chain.id);
         chain.has_lost_writes &= resolution.is_none();
         chain.may_have_lost_writes &= resolution.is_none();
-        for absentee in std::mem::take(&mut chain.absentees) {
+        let mut kept = Vec::new();
+        for absentee in chain.absentees.clone() {
             if absentee.is_former_holder() {
-                chain.absentees.push(absentee);
+                kept.push(absentee);
                 continue;
             }
             let stage = self.next_stage(chain, absentee, resolution);
@@ -71,8 +72,9 @@ impl Planner {
                 self.readmit_absentee(chain, absentee, stage);
             }
             chain.has_lost_writes |= stage == Some(Diverged);
-            chain.absentees.extend(stage.map(|stage| Absentee { stage, ..absentee }));
+            kept.extend(stage.map(|stage| Absentee { stage, ..absentee }));
         }
+        chain.absentees = kept;
     }
 
     /// Returns `None` once the absentee's copy needs no more protection.
@@ -122,15 +124,21 @@ impl Planner {
         is_proven.then_some(Diverged)
     }
 
+    /// A write may have been staged only on a replica that has left since, and that will bring it back.
     fn has_written_since(&self, chain: &ChainRecord, absentee: Absentee) -> bool {
-        self.newest_among_members(chain) > Some(absentee.resumed_at)
+        let copies = chain.holders().chain(chain.unreconciled.iter().copied());
+        let mut others = copies.filter(|it| chain.has_member(it.target) || !chain.has_absentee(it.target));
+        others.any(|it| self.newest_on(it.target, chain.id) > Some(absentee.resumed_at))
     }
 
-    /// Whether no write is in flight, so that the members' reports are final. A chain that has heirs commits
-    /// nothing anyway.
+    /// Whether no write is in flight, so that the members' reports are final. A chain that has heirs takes none anyway,
+    /// but its member reports its newest version at once only when it has learnt of the pause.
     fn has_stopped(&self, chain: &ChainRecord) -> bool {
-        let is_quiesced = |&membership| self.fleet.has_noted(membership, chain, Note::Quiesced);
-        !chain.heirs.is_empty() || chain.members.iter().all(is_quiesced)
+        chain.members.iter().all(|&member| {
+            let has_learnt =
+                self.fleet.host(member.target).applied.is_some_and(|it| it.table >= chain.revision);
+            self.fleet.has_noted(member, chain, Note::Quiesced) || !chain.heirs.is_empty() && has_learnt
+        })
     }
 
     fn could_merge(&self, chain: &ChainRecord, target: TargetId) -> bool {

@@ -63,7 +63,7 @@ pub struct Node {
     lease_until: Moment,
     withheld: Vec<(TargetId, ChainId)>,
     next_heartbeat: Moment,
-    next_inventory: Moment,
+    pub next_inventory: Moment,
 }
 
 pub struct Cluster {

@@ -389,6 +389,35 @@ fn dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknow
 }
 
 #[test]
+fn an_absentees_staged_write_is_not_merged_beneath_a_later_one_that_a_lone_member_has_not_reported() {
+    for is_on_heir in [true, false] {
+        let (mut cluster, [head, middle, tail]) = head_returns_first(false);
+        cluster.restart(middle);
+        cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+        let staged = Version { chain: ChainVersion(1), sequence: 9 };
+        let later = Version { chain: ChainVersion(9), ..staged };
+        if is_on_heir {
+            cluster.nodes[middle].highest = later;
+            cluster.run(seconds(2));
+        }
+        cluster.set([middle], State::Killed);
+        cluster.until(seconds(8), |cluster| !cluster.heirs(CHAIN).is_empty());
+        if !is_on_heir {
+            cluster.nodes[head].highest = later;
+            cluster.nodes[head].next_inventory = cluster.now + seconds(1);
+        }
+        (cluster.nodes[tail].highest, cluster.nodes[tail].is_ahead) = (staged, true);
+        cluster.restart(tail);
+        cluster.until(seconds(5), |cluster| {
+            let chain = cluster.chain(CHAIN);
+            assert!(chain.joiner.is_none_or(|it| !chain.unreconciled.contains(&it.member.target)));
+            chain.members.len() == 2
+        });
+        assert!(cluster.status().possibly_rolled_back.contains(&CHAIN));
+    }
+}
+
+#[test]
 fn servers_that_all_return_on_new_addresses_are_admitted() {
     let mut cluster = Cluster::of(3);
     for index in 0..3 {
