@@ -5,16 +5,17 @@
 **How it showed.** Each of these returned success.
 
 - `fs.mv("/run/*/model", "/out")` moved every match to `/out/model`, and only the last one survived.
+- `fs.mv([a, b], [b, c])` replaced `b` before moving it, so only the bytes of `a` survived.
 - A directory that moved between volumes was merged into one of its name at the target, and replaced files there. If that name was a symbolic link, the link was followed.
 - A file that was replaced or appended to while it was being copied between volumes was deleted, with the new bytes.
 - When root moved a user's set-user-ID file between volumes, the copy belonged to root and kept the bit. A private directory's copy was open to everyone until it was complete.
 
 **Cause.** Nothing compared the targets with each other, and the copy between volumes made none of a rename's checks.
 
-**Fix.** A move that would give two files one name fails with `EEXIST` before it moves anything. Between volumes, a directory replaces only an empty directory, and is private until it is complete.
+**Fix.** A move that would give two files one name, or replace a file that it has yet to move, fails with `EEXIST` before it moves anything. Between volumes, a directory replaces only an empty directory, and is private until it is complete.
 A file is synced before it is copied, and the move fails with `EBUSY` and keeps it if it has changed by the end. A copy with another owner or group loses its set-ID bits.
 As with `mv(1)`, the copy and the removal are not one atomic step: a change between the last check and the removal is still lost.
 
 **Cost.** A sync and two `stat` calls for each file that moves between volumes. A move of a directory that failed half way cannot be repeated until its partial copy has been removed.
 
-**Test.** `test_a_move_refuses_to_give_two_files_one_name` and the four tests after it in `python/tests/test_fsspec.py`.
+**Test.** `test_a_move_refuses_to_give_two_files_one_name` and the five tests after it in `python/tests/test_fsspec.py`.

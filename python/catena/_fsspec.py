@@ -8,7 +8,6 @@ import secrets
 import shutil
 import stat
 import sys
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -169,9 +168,13 @@ class CatenaFileSystem(AbstractFileSystem):
             is_into = str(path2).endswith("/") or self._kind(path2, follow=False) == stat.S_IFDIR
             moves = [(path1, _inside(path2, path1) if is_into else path2)]
         moves = [(plain(source), plain(target)) for source, target in moves]
-        targets = Counter(target for _, target in moves)
-        if repeated := [target for target, count in targets.items() if count > 1]:
-            raise OSError(errno.EEXIST, "several files would be moved to one name", repeated[0])
+        taken: set[str] = set()
+        for source, target in moves:
+            if source in taken:
+                raise OSError(errno.EEXIST, "it would be replaced before it is moved", source)
+            if target in taken:
+                raise OSError(errno.EEXIST, "several files would be moved to one name", target)
+            taken.add(target)
         for source, target in moves:
             self._move(source, target)
 

@@ -222,6 +222,16 @@ def test_a_move_refuses_to_give_two_files_one_name(fs, home):
     assert fs.cat(f"{home}/*/*") == files
 
 
+def test_a_move_replaces_no_file_that_it_has_yet_to_move(fs, home):
+    a, b, c = (f"{home}/{name}" for name in "abc")
+    fs.pipe(files := {a: b"a", b: b"b"})
+    for targets in ([b, c], [b, a]):
+        pytest.raises(FileExistsError, fs.mv, [a, b], targets)
+        assert fs.cat(f"{home}/*") == files
+    fs.mv([b, a], [c, b])
+    assert fs.cat(f"{home}/*") == {b: b"a", c: b"b"}
+
+
 @pytest.mark.parametrize("volume", ["", "/volume-1"], ids=["in a volume", "between volumes"])
 def test_a_move_of_a_directory_replaces_no_files_at_its_target(fs, home, volume):
     fs.pipe({f"{home}/a/f": b"moved", f"{volume}{home}/full/a/f": b"kept"})
