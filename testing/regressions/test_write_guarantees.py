@@ -119,10 +119,13 @@ def test_syncfs_saves_writes_and_stores(lab):
 
 @pytest.mark.parametrize("is_plain", [False, True], ids=["fuseblk", "plain"])
 def test_a_mount_tells_the_operator_if_it_was_started_without_syncfs(lab, is_plain):
+    def scrape():
+        url = f"http://{lab.flag('mount-0', '--metrics-listen')}/metrics"
+        with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=30) as reply:
+            return reply.read()
+
     def complains():
-        address = lab.flag("mount-0", "--metrics-listen")
-        with urllib.request.urlopen(f"http://{address}/metrics", timeout=30) as reply:
-            return b"catena_mount_lacks_syncfs 1" in reply.read()
+        return b"catena_mount_lacks_syncfs 1" in wait_until(scrape, "the serving process has its port")
 
     if is_plain:
         lab.up("--syncfs=false")
