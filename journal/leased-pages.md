@@ -53,3 +53,18 @@ so only the large differences mean anything.
 | Passes while another host overwrites 4 KiB in a loop, MiB/s | 6,379, 6,541, 7,661 (stale) | 379, 235, 335 |
 | That host's writes, each second | 682, 883, 855 | 108, 202, 82 |
 | Filling a new file through a mapping, with `msync`, MiB/s | 338, 258, 209 | 268, 222, 172 |
+
+A later check of the file that nobody writes used release builds of both, and copied all 128 MiB out of the mapping, from memory. Again there were three alternating runs on an overloaded machine.
+
+| | Before | After |
+|---|---|---|
+| First pass, s | 1.20, 0.89, 0.90 | 1.14, 0.96, 0.73 |
+| The mount's processor time in that pass, ms | 480, 440, 380 | 420, 390, 440 |
+| Second pass, s | 0.30, 0.19, 0.27 | 0.32, 0.29, 0.25 |
+
+## Outside programs
+
+fsx 0.3.2 ran alone and beside a host that read, mapped or called `stat` on its file, also with hidden callers, across upgrades and crashes of the mount.
+It found that [a truncate could be answered with the old size](bugs/truncate-answered-with-the-old-size.md), and a hidden caller got [the known `EINTR`](bugs/valid-calls-fail-with-no-fault.md).
+Crashes gave `EIO`, `SIGBUS` and a smaller size, as dropped writes do. xfstests, with fsstress, was not at hand. In its place, the mix of `fio` jobs of generic/095 ended without an error,
+144 cases of locks like those of generic/478 were answered correctly, and `stress-ng` left `fsck` clean after 27 upgrades and 26 crashes.

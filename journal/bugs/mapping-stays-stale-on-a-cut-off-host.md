@@ -17,8 +17,11 @@ Recalls wait until the truncate has returned and the drop has ended. Wherever a 
 
 **Cost.** Other hosts wait for such a truncate and its drop, for up to 15 s. Going around takes a thread for each page, up to 1,024 in all, but an owner's truncate no longer needs it.
 
-**What remains.** A load makes no request, so some process of the mount must run to stop it. Pages stay if the supervisor is frozen or
-killed too, and for a moment after a whole machine thaws. Going around stops at about a hundred modified pages. With more, a mapping can be stale until its host's truncate returns if:
+**What remains.** A load of a mapped page does not enter the kernel, and FUSE gives pages no expiry time. A new fault on a cached page makes no request either: `fuse_file_vm_ops` has `.fault = filemap_fault` and `.map_pages = filemap_map_pages`.
+So some process of the mount must run to stop it. Pages stay if the supervisor is frozen or
+killed too, and for a moment after a whole machine thaws.
+In `mm/truncate.c`, `invalidate_inode_pages2_range` runs `folio_lock(folio);` and `folio_wait_writeback(folio);` for each page in turn, and cannot skip one. So going around costs threads and time:
+4 to 6 s for 1,000 modified pages on a machine that was 20 times overloaded. It stops at about a hundred modified pages. With more, a mapping can be stale until its host's truncate returns if:
 
 - two hosts that both have modified pages truncate the file at once;
 - the truncate takes over 15 s, or the meta leader is of the last release;

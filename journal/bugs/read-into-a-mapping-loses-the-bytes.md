@@ -32,6 +32,13 @@ a fifth of a drop's time: another host's read behind 64 MiB of stored zeros took
 
 Refusing every read that overlaps a drop would fail unrelated programs.
 
+The mount cannot prevent such a drop. In `mm/truncate.c`, `folio_unmap_invalidate` unmaps the page, has it written back (`folio_launder`) and removes it, and never looks at its references.
+In `fs/fuse/file.c`, `fuse_file_mmap` runs `invalidate_inode_pages2(file->f_mapping);` at every `mmap` of a file with `FOPEN_DIRECT_IO`, with no request.
+
+**One fix is left to try:** to recover the bytes afterwards. `splice` gives a pipe a reference to a cached page, which outlives the drop. On Linux 7.3, a page that a test had spliced
+before the drop showed the bytes of another file system's read, which the file had lost. So the mount could keep each page that is written back unchanged, and compare it again at the next sync.
+That has not been built. The mount would have to receive its requests with `splice`, and keep such pages for as long as any read may last. A load before that sync could still miss the bytes.
+
 **Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.
 `test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop` is expected to fail, and sometimes the hidden caller's case of
 `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.

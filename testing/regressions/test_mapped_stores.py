@@ -577,6 +577,26 @@ def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
     expect(read.outcome() == MIB and buffer.raw == b"s" * MIB, f"the read gives {read.outcome()}")
 
 
+def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(lab):
+    start_for(lab, "hidden")
+    here, there = lab.paths("array")
+    write_file(lab.path(1, "source"), b"s" * PAGE)
+    write_file(there, bytes(4 * PAGE))
+    source, first = os.open(lab.path(0, "source"), os.O_RDONLY), opened(here)
+    there.chmod(0o600)  # The kernel now takes the file for a second one.
+    second, mapping = opened(here), Mapping(first, 4 * PAGE)
+    os.pwrite(second, b"old", 3 * PAGE)
+    assert mapping.load(3 * PAGE, 3) == b"old"
+    mapping.store(0, b"x")
+    lab.each("pause", *lab.servers())
+    in_thread(os.pread, source, PAGE, 0)
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
+    write = in_thread(lambda: os.pwrite(second, bytes(3 * PAGE) + b"new", 0) and mapping.load(3 * PAGE, 3))
+    write.has_ended(4)
+    lab.each("resume", *lab.servers())
+    expect(write.outcome() == b"new", f"after the write, a load gives {write.outcome()}")
+
+
 @known_issue("valid-calls-fail-with-no-fault", sometimes=True)  # The kernel may write the page back early.
 def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(lab):
     start_for(lab, "hidden")

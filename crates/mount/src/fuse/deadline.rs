@@ -24,7 +24,7 @@ pub fn with_deadline<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 
 /// As [`with_deadline`], but waits another second whenever `extend` says so. Its argument says whether the thread was
 /// woken at all in the last second.
-pub(super) fn with_extensible_deadline<T: Send + 'static>(
+pub fn with_extensible_deadline<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
     mut extend: impl FnMut(bool) -> bool,
 ) -> Option<T> {

@@ -17,7 +17,7 @@ pub mod slots;
 mod thread_state;
 
 pub use block_mount::keep_answering_destroy;
-pub use deadline::{until_blocked, with_deadline};
+pub use deadline::{until_blocked, with_deadline, with_extensible_deadline};
 pub use device::{
     Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, is_linux_at_least,
     wanted_pages,

@@ -65,6 +65,10 @@ pub struct KernelFile {
     /// The file has been open for writing while this node had pages.
     #[serde(skip)]
     pub may_have_writable_mapping: bool,
+    #[serde(skip)]
+    pub write_backs_begun: u64,
+    #[serde(skip)]
+    pub write_backs_ended: u64,
 }
 
 impl KernelFile {

@@ -30,11 +30,15 @@ use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
-use crate::fuse::{Device, caller, drop_usable_pages, until_blocked, with_deadline};
+use crate::fuse::{
+    Device, caller, drop_usable_pages, until_blocked, with_deadline, with_extensible_deadline,
+};
 
 /// How long another host's call waits for a request that is being served here, which may be a truncate that waits for
 /// that host.
 const MAX_WAIT_FOR_REPLY: Duration = Duration::from_millis(20);
+/// How long a read or a write waits for a drop beside write-backs, which may not be the drop's own.
+const MAX_WAIT_FOR_WRITE_BACKS: Duration = Duration::from_secs(60);
 
 /// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
@@ -339,13 +343,30 @@ impl Files {
         }
     }
 
-    /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
-    /// that is being served. So it is waited for only briefly.
     fn drop_for_transfer(&self, nodes: Vec<u64>, bytes: Range<u64>) {
         let device = self.device.clone();
-        if !nodes.is_empty() && !bytes.is_empty() {
-            with_deadline(move || nodes.into_iter().for_each(|it| device.drop_some_pages(it, bytes.clone())));
+        if !bytes.is_empty() {
+            self.await_drops(nodes, move |node| device.drop_some_pages(node, bytes.clone()));
         }
+    }
+
+    /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
+    /// that is being served. So it is given up after a second in which no write-back of these nodes was being served.
+    fn await_drops(&self, nodes: Vec<u64>, drop_pages: impl FnMut(u64) + Send + 'static) {
+        if nodes.is_empty() {
+            return;
+        }
+        let count = |counter: fn(&KernelFile) -> u64| -> u64 {
+            let table = self.table.lock();
+            nodes.iter().filter_map(|node| table.get(node)).map(|file| counter(file.state())).sum()
+        };
+        let (began, mut ended) = (Instant::now(), count(|file| file.write_backs_ended));
+        let extend = |_| {
+            let ended_before = std::mem::replace(&mut ended, count(|file| file.write_backs_ended));
+            count(|file| file.write_backs_begun) > ended_before && began.elapsed() < MAX_WAIT_FOR_WRITE_BACKS
+        };
+        let dropped = nodes.clone();
+        with_extensible_deadline(move || dropped.into_iter().for_each(drop_pages), extend);
     }
 
     fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
@@ -502,15 +523,20 @@ impl Files {
     ) -> T {
         // Two nodes that were writing back pages would wait for each other.
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
-            return write();
+            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_begun += 1));
+            let outcome = write();
+            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_ended += 1));
+            return outcome;
         }
-        // An append lands at the true end, which only the node that has the pages is sure to know.
-        let bytes = if !self.aliases_with_pages(inode, node).is_empty() {
-            0..u64::MAX
-        } else if self.may_have_had_size(node, request.offset) {
+        let may_be_append =
+            request.flags & libc::O_APPEND != 0 || self.may_have_had_size(node, request.offset);
+        let bytes = if !may_be_append {
+            request.offset..request.offset.saturating_add(request.size.into())
+        } else if self.aliases_with_pages(inode, node).is_empty() {
             self.get(node).map_or(0, |file| file.min_size.min(request.offset))..u64::MAX
         } else {
-            request.offset..request.offset.saturating_add(request.size.into())
+            // It lands at the true end, which only the node that has the pages is sure to know.
+            0..u64::MAX
         };
         self.change_bytes(inode, node, bytes, write)
     }
@@ -527,11 +553,7 @@ impl Files {
         let outcome = self.page_reads.exclude(inode, node, &bytes, || {
             let (nodes, page_reads) = (self.nodes_with_pages(inode), self.page_reads.clone());
             let (device, bytes) = (self.device.clone(), bytes.clone());
-            if !nodes.is_empty() {
-                with_deadline(move || {
-                    nodes.into_iter().for_each(|it| page_reads.drop_other_pages(&device, it, &bytes))
-                });
-            }
+            self.await_drops(nodes, move |node| page_reads.drop_other_pages(&device, node, &bytes));
             change()
         });
         self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
