@@ -208,3 +208,17 @@ def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(l
     lab.admin("trust", "--drives-are-current")
     expect_contents(path, b"old")
     expect(lab.status()["possibly_rolled_back"], "the damaged drive's writes are given up with no warning")
+
+
+def test_forget_says_that_a_lone_survivor_still_waits_for_trust(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), b"synced")
+    lab.power_cut(*lab.servers())
+    lab.each("start", "storage-0")
+    wait_until(lambda: all_chains_wait(lab.status()), "every chain waits")
+    for server in "storage-1", "storage-2":
+        wait_until(lambda it=server: lab.admin("forget", it, check=False).status == 0, "it is forgotten")
+    said = lab.admin("forget", "storage-2", check=False).stdout
+    expect("catena trust" in said and "being rebuilt" not in said, f"forget says {said!r}")
+    trust_when_asked(lab, all_chains_wait)
+    expect_contents(lab.path(1, "file"), b"synced")
