@@ -9,6 +9,7 @@
 //! - Retention goes by count, so neither an outage nor a wrong clock can expire all of a schedule's snapshots.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use catena_types::{ClientId, Feature, InodeId, Moment};
@@ -17,12 +18,14 @@ use catena_wire::meta::{
     Schedule, ScheduleInfo, Serial, Timestamp,
 };
 
+use super::barrier::BARRIER_TIMEOUT;
 use crate::tree::{Change, StoredSchedule};
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, Volume};
 
 /// A failed attempt may have held up writers for `BARRIER_TIMEOUT`, so attempts are far apart.
 const RETRY_PAUSE: Duration = Duration::from_secs(300);
+const HELD_UP: &str = "waits for hosts that do not answer; see 'catena status'";
 
 /// A directory, and an interval in seconds.
 type Key = (InodeId, u32);
@@ -31,8 +34,8 @@ type Key = (InodeId, u32);
 #[derive(Debug, Default)]
 pub struct Scheduler {
     run: Option<Run>,
-    /// The schedules whose last run failed: why, and when to try again.
-    failures: BTreeMap<Key, (Error, Moment)>,
+    /// The schedules whose last run failed or is held up: why, and when to try again.
+    failures: BTreeMap<Key, (String, Moment)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +44,8 @@ struct Run {
     /// The start of the interval, in seconds since the Unix epoch.
     start: i64,
     has_snapshot: bool,
-    is_call_waiting: bool,
+    /// When the call that has yet to be answered was made.
+    called_at: Option<Moment>,
 }
 
 impl Scheduler {
@@ -90,7 +94,7 @@ impl Volume {
         let describe = |(key, &StoredSchedule { keep, due }): (&Key, &StoredSchedule)| ScheduleInfo {
             schedule: Schedule { interval_seconds: key.1, keep },
             due: Timestamp { seconds: due, nanoseconds: 0 },
-            failure: self.scheduler.failures.get(key).map(|(error, _)| error.to_string()),
+            failure: self.scheduler.failures.get(key).map(|(reason, _)| reason.clone()),
         };
         Ok(Reply::Schedules(self.schedules_of(directory).map(describe).collect()))
     }
@@ -98,7 +102,16 @@ impl Volume {
     /// Makes the next call of the present run, or of the run that is most overdue.
     pub(in crate::volume) fn tick_schedules(&mut self) {
         let Some(run) = self.scheduler.run.or_else(|| self.next_run()) else { return };
-        if run.is_call_waiting {
+        if let Some(called_at) = run.called_at {
+            // The call goes on. It may wait for minutes, as when a leader hears from no host and so expires none.
+            let is_stored = self.tree.snapshots.schedules.contains_key(&run.key);
+            if is_stored
+                && self.now.moment - called_at > BARRIER_TIMEOUT
+                && let Entry::Vacant(entry) = self.scheduler.failures.entry(run.key)
+            {
+                tracing::warn!(directory = %run.key.0, "a schedule {HELD_UP}");
+                entry.insert((format!("it {HELD_UP}"), self.now.moment));
+            }
             return;
         }
         self.scheduler.run = None;
@@ -109,7 +122,7 @@ impl Volume {
                 Some(StoredSchedule { keep, due: run.start + i64::from(run.key.1) }),
             );
         };
-        self.scheduler.run = Some(Run { is_call_waiting: true, ..run });
+        self.scheduler.run = Some(Run { called_at: Some(self.now.moment), ..run });
         let (since, arrived) = (self.now.moment, Serial(self.serial));
         let waiter =
             Waiter { client: ClientId(0), sequence: u64::MAX, operation, since, arrived, is_scheduled: true };
@@ -132,13 +145,13 @@ impl Volume {
         let Some(run) = self.scheduler.run.take() else { return };
         match response {
             Ok(_) | Err(Error::SnapshotExists | Error::NoSnapshot) => {
-                self.scheduler.run = Some(Run { has_snapshot: true, is_call_waiting: false, ..run });
+                self.scheduler.run = Some(Run { has_snapshot: true, called_at: None, ..run });
             }
             // The directory has been removed.
             Err(Error::Stale | Error::NotFound) => self.store_schedule(run.key, None),
             Err(error) if self.tree.snapshots.schedules.contains_key(&run.key) => {
                 tracing::warn!(directory = %run.key.0, "a scheduled snapshot has failed, and will be retried: {error}");
-                self.scheduler.failures.insert(run.key, (error, self.now.moment + RETRY_PAUSE));
+                self.scheduler.failures.insert(run.key, (error.to_string(), self.now.moment + RETRY_PAUSE));
             }
             Err(_) => {}
         }
@@ -152,12 +165,7 @@ impl Volume {
             is_due && self.scheduler.failures.get(key).is_none_or(|&(_, retry)| retry <= self.now.moment)
         };
         let (&key, _) = self.tree.snapshots.schedules.iter().filter(is_ready).min_by_key(|(_, it)| it.due)?;
-        Some(Run {
-            key,
-            start: now - now.rem_euclid(key.1.into()),
-            has_snapshot: false,
-            is_call_waiting: false,
-        })
+        Some(Run { key, start: now - now.rem_euclid(key.1.into()), has_snapshot: false, called_at: None })
     }
 
     /// `None` once the run is complete.

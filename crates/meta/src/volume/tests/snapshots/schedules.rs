@@ -66,3 +66,19 @@ fn a_failing_schedule_says_why_and_goes_with_its_directory() {
     rig.pass(INTERVAL);
     assert!(rig.volume.tree.snapshots.schedules.is_empty());
 }
+
+#[test]
+fn a_schedule_that_waits_for_silent_hosts_says_so_until_it_goes_on() {
+    let mut rig = Rig::with_snapshots();
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.call(A, schedule(tree, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    let oldest = rig.volume.tree.snapshots.table.values().next().unwrap().root;
+    rig.info(B, acquire(oldest, Want::Name));
+    rig.fail_over();
+    rig.pass(INTERVAL * 4);
+    assert_eq!(rig.volume.scheduler.failing_count(), 1);
+    rig.pass(Duration::from_secs(300));
+    assert_eq!(rig.volume.scheduler.failing_count(), 0);
+    assert!(rig.volume.tree.snapshots.schedules[&(tree, 20)].due > rig.now.wall.seconds - 20);
+}

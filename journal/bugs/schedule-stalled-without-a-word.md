@@ -1,0 +1,12 @@
+# A schedule stalled and showed no failure
+
+**Status:** fixed. **Kind:** broken promise. **Area:** snapshots.
+
+**How it showed.** All hosts died, and meta restarted. For minutes the volume's schedules took no snapshot, and neither `catena snapshot schedule` nor the log said why.
+
+**Cause.** A new leader must hear from each host, or let its session expire, before it changes what that host may have cached. A leader that hears from no host at all
+expires none for five minutes, because the fault may be its own. The schedule's call waited for that, and only a call that had ended could count as failed.
+
+**Fix.** A schedule whose call has waited for 30 s counts as failing, with the reason, until its run ends. The wait itself stays: the hosts may be alive, and ending it would drop their unsynced writes.
+
+**Test.** `a_schedule_that_waits_for_silent_hosts_says_so_until_it_goes_on` in `crates/meta/src/volume/tests/snapshots/schedules.rs`.
