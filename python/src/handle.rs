@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use crate::backend::Backend;
 use crate::batch::Memory;
 use crate::call::call;
+use crate::identity::{Identity, WRITE};
 use crate::paths::clear_privileges;
 use crate::process::claim_sigterm;
 use crate::status::Status;
@@ -64,7 +65,14 @@ impl Handle {
     }
 
     fn sync(&self, python: Python<'_>) -> PyResult<()> {
-        call(python, &self.path, || self.backend.client()?.fsync(self.handle))
+        call(python, &self.path, || {
+            let client = self.backend.client()?;
+            let check_may_write = || {
+                let (user, file) = (Identity::current()?, client.getattr(self.inode)?);
+                user.check(&file, WRITE).or_else(|_| user.check_owns(&file))
+            };
+            client.fsync_as(self.handle, || check_may_write().is_ok())
+        })
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import itertools
 import os
 import re
@@ -13,7 +14,18 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, checked, expect, in_process, in_thread, known_issue, libc, wait_until, write_file
+from harness import (
+    MIB,
+    attempt,
+    checked,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    wait_until,
+    write_file,
+)
 
 USER = 5001
 CLONE_NEWPID = 0x20000000
@@ -264,3 +276,33 @@ def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys):
     expect(
         remount.status != 0 or lab.pid("mount-0") != serving, "the remount reports success, and did nothing"
     )
+
+
+@pytest.mark.parametrize("way", ["the writer's host", "another host", "hidden", "python"])
+def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
+    def sync():
+        if way == "python":
+            # The credentials are root's.
+            client = lab.package().Client()
+            client.stat("/")
+            os.setgroups([])
+            os.setresgid(user, user, user)
+            os.setresuid(user, user, user)
+            return client.open(f"/{name}", "rb").fsync()
+        return os.fsync(os.open(path, os.O_RDONLY))
+
+    lab.up(hidden_callers=way == "hidden")
+    # The owner, a member of the group, and anybody.
+    writers = {"owner": (USER, 0, 0o444), "member": (0, USER, 0o664), "anybody": (0, 0, 0o666)}
+    for name, (owner, group, mode) in {"reader": (0, 0, 0o644), **writers}.items():
+        descriptor = os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT)
+        os.fchown(descriptor, owner, group)
+        os.fchmod(descriptor, mode)
+        os.write(descriptor, b"lost")
+    lab.crash("mount-0")
+    for name in ["reader", *writers]:
+        path, user = lab.path(int(way != "the writer's host"), name), USER
+        synced = in_process(sync, user=None if way == "python" else user).outcome()
+        assert isinstance(synced, OSError) and synced.errno == errno.EIO, synced
+        renamed = attempt(os.rename, path, f"{path}.done")
+        expect((renamed is None) == (name in writers), f"after the {name}'s sync, rename gives {renamed!r}")

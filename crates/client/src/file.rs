@@ -93,15 +93,21 @@ impl Client {
     /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
     /// Another client's loss fails one sync of each handle.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
-        self.sync_file(handle, true)
+        self.sync_file(handle, true, true)
+    }
+
+    /// As [`Client::fsync`], for a user. A loss stays on the file unless the handle can write or `may_write` says that the
+    /// user could, since a reader's sync would otherwise hide it from the writer's rename.
+    pub fn fsync_as(&self, handle: Handle, may_write: impl FnOnce() -> bool) -> Result<()> {
+        self.sync_file(handle, true, self.core.handles.get(handle)?.options.write || may_write())
     }
 
     /// Ends a write that must be durable when it returns. As [`Client::fsync`], but for this client's writes only.
     pub fn sync_own_writes(&self, handle: Handle) -> Result<()> {
-        self.sync_file(handle, false).map_err(Error::after_partial_change)
+        self.sync_file(handle, false, true).map_err(Error::after_partial_change)
     }
 
-    fn sync_file(&self, handle: Handle, covers_others: bool) -> Result<()> {
+    fn sync_file(&self, handle: Handle, covers_others: bool, clears_loss: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
@@ -113,7 +119,7 @@ impl Client {
         };
         let outcome = file.check_safe(state);
         // A caller that is being killed will not see the error.
-        if interrupt::check().is_ok() {
+        if clears_loss && interrupt::check().is_ok() {
             state.errors.record_reported();
             state.save();
             if let Ok(Some(serial)) = dropped {

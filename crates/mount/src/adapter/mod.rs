@@ -293,10 +293,12 @@ impl Adapter {
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
             // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.
-            opcode::FSYNC => match client.fsync(Handle(arguments.take()?)).errno() {
-                Err(Errno::INTR) => Err(Errno::IO),
-                outcome => outcome.map(encode),
-            },
+            opcode::FSYNC => {
+                match client.fsync_as(Handle(arguments.take()?), || self.may_write(node, header)).errno() {
+                    Err(Errno::INTR) => Err(Errno::IO),
+                    outcome => outcome.map(encode),
+                }
+            }
             opcode::SYNCFS => client.sync_all().errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {

@@ -99,6 +99,14 @@ impl Adapter {
         self.check_mode(node, header, WRITE)
     }
 
+    /// Whether the caller is known to be allowed to write the file, or owns it and so could allow herself.
+    pub(super) fn may_write(&self, node: u64, header: InHeader) -> bool {
+        let allows = |present: Ownership| {
+            header.uid == present.uid || check_rights(header, present, WRITE) == Some(true)
+        };
+        header.uid == 0 || self.client.ownership(self.nodes.inode(node)).is_ok_and(allows)
+    }
+
     /// If another host has changed the owners or the mode: the present ones, and when the mount saw the change.
     fn if_changed(&self, node: u64) -> Result<Option<(Ownership, Instant)>> {
         let Some(changed_at) = self.nodes.access_changed_at(node) else { return Ok(None) };
@@ -117,19 +125,27 @@ impl Adapter {
 }
 
 fn is_allowed(header: InHeader, (present, changed_at): (Ownership, Instant), needed: u16) -> bool {
+    let is_in_race = changed_at.elapsed() <= MAX_RACE_TIME;
+    let may_be_allowed = || {
+        let shifts: &[u16] = if header.uid == present.uid { &[6] } else { &[3, 0] };
+        shifts.iter().any(|shift| present.permissions >> shift & needed == needed)
+    };
+    check_rights(header, present, needed).unwrap_or_else(|| !is_in_race || may_be_allowed())
+}
+
+/// `None` if that depends on groups or capabilities of the caller's that cannot be seen.
+fn check_rights(header: InHeader, present: Ownership, needed: u16) -> Option<bool> {
     let allows = |shift: u16| present.permissions >> shift & needed == needed;
     let Ownership { uid, gid, .. } = present;
     let (as_member, as_stranger) =
         if header.uid == uid { (allows(6), allows(6)) } else { (allows(3), allows(0)) };
     if as_member && (as_stranger || header.gid == gid) {
-        return true;
+        return Some(true);
     }
-    match caller::rights(header, Owners { uid, gid }) {
-        Some(Rights { groups, capabilities }) => {
-            (if groups.contains(&gid) { as_member } else { as_stranger })
-                || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
-                || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH))
-        }
-        None => as_member || as_stranger || changed_at.elapsed() > MAX_RACE_TIME,
-    }
+    let Rights { groups, capabilities } = caller::rights(header, Owners { uid, gid })?;
+    Some(
+        (if groups.contains(&gid) { as_member } else { as_stranger })
+            || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
+            || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH)),
+    )
 }
