@@ -9,7 +9,7 @@ the same one. xfstests' generic/478 failed for this reason.
 
 **Fix.** Before meta refuses a lock or reports a conflict, it asks the holder's mount. If a descriptor with locks was flushed in the last second, the mount waits out that second for a `RELEASE`.
 It answers once its unlocks have reached meta. Meta refuses after 2 s without an answer, as it must for a holder that is frozen or cut off.
-If a mapping is what kept the file open, `munmap` sends no `FLUSH`, and the lock is still released a moment later.
+It also [first reads what its kernel has queued](busy-host-kept-a-closed-lock.md).
 
 **Cost.** A refusal takes a round trip to the holder, up to 1 s if the holder has just closed a duplicate descriptor, and 2 s if it is silent. A new notice and a new request in protocol 8.
 

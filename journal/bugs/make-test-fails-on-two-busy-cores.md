@@ -21,6 +21,7 @@ With the fix it counted at most 10. The cost: for up to 2 s after a slow handsha
 
 **What remains.** No run on two busy cores has yet passed as a whole.
 
-The mount also still assumes that a caller acts on an answer within a second (`await_progress`, `MAX_WAKE_UP_DELAY`), and that the kernel reports a last `close` within one (`MAX_RELEASE_DELAY`). No failure has been traced to these.
+The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
+or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.
 
 **Test.** None for what remains, which has not shown. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.

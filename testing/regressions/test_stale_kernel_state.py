@@ -7,10 +7,12 @@ import fcntl
 import mmap
 import os
 import random
+import re
 import signal
 import socket
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -33,6 +35,7 @@ from harness import (
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 APPEND = os.O_WRONLY | os.O_APPEND
 
 
@@ -613,6 +616,31 @@ def test_a_lock_is_free_once_its_close_has_returned(lab, host):
         fcntl.flock(other, fcntl.LOCK_UN)
 
 
+def test_a_lock_is_free_after_its_last_close_although_the_mount_is_slow_to_hear_of_it(lab):
+    lab.up()
+    holder, other = (os.open(path, os.O_RDONLY | os.O_CREAT) for path in lab.paths("lock"))
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    # The mapping keeps the file open. So the last close comes long after the flush, as if it had waited for a core.
+    mapping = Mapping(holder, PAGE, writable=False)
+    os.close(holder)
+    time.sleep(1.1)
+    # The threads that receive requests get no core either.
+    threads = Path(f"/proc/{lab.pid('mount-0')}/task").iterdir()
+    receivers = [int(it.name) for it in threads if attempt((it / "comm").read_text) == "fuse\n"]
+    receivers = [thread for thread in receivers if libc.ptrace(PTRACE_SEIZE, thread, None, None) == 0]
+    assert receivers
+    for thread in receivers:
+        libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
+        os.waitpid(thread, WAIT_FOR_THREADS)
+    mapping.unmap()
+    began, asking = time.monotonic(), in_thread(is_refused, other)
+    asking.has_ended(0.5)
+    for thread in receivers:
+        libc.ptrace(PTRACE_DETACH, thread, None, None)
+    # Meta takes a holder that does not answer for 2 s to be frozen.
+    expect(not asking.result() or time.monotonic() - began >= 2, "a free lock was refused")
+
+
 @known_issue("directory-flock-ignores-other-hosts")
 def test_two_hosts_cannot_both_lock_a_directory(lab):
     lab.up()
@@ -710,6 +738,30 @@ def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
     expect(has_reader, "after a second rename, it has no reader")
 
 
+@known_issue("renamed-fifo-becomes-a-second-fifo")
+def test_a_fifo_keeps_its_reader_when_it_is_moved_out_of_a_busy_directory(lab):
+    lab.up(mounts=3, hidden_callers=True)
+    lab.path(0, "old").mkdir()
+    os.mkfifo(lab.path(0, "old/fifo"))
+    os.open(lab.path(0, "old/fifo"), os.O_RDONLY | os.O_NONBLOCK)
+    # A listing keeps the directory's lock while it waits for its buffer, which only the third mount can supply.
+    directory, other = (
+        os.open(lab.path(0, "old"), os.O_RDONLY),
+        os.open(lab.path(2, "buffer"), os.O_RDWR | os.O_CREAT),
+    )
+    os.ftruncate(other, PAGE)
+    buffer = Mapping(other, PAGE)
+    lab.do("pause", "mount-2")
+    listing = in_thread(libc.getdents64, directory, ctypes.c_void_p(buffer.address), ctypes.c_size_t(PAGE))
+    listing.settle()
+    os.open(lab.path(0, "old/fifo"), os.O_PATH)  # A lookup that no GETATTR follows, as in a rename.
+    os.rename(lab.path(1, "old/fifo"), lab.path(1, "fifo"))
+    writer = in_thread(os.open, lab.path(0, "fifo"), os.O_WRONLY | os.O_NONBLOCK)
+    writer.has_ended(10)
+    lab.do("resume", "mount-2")
+    expect(isinstance(writer.outcome(), int), f"opening it for writing gives {writer.outcome()!r}")
+
+
 @pytest.mark.parametrize("caller", ["visible", "hidden"])
 def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
     lab.up(hidden_callers=caller == "hidden")
@@ -748,6 +800,24 @@ def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_sho
     write_file(there, b"b" * 5000, 0)
     found = sent(ours, offset, length)
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
+
+
+def test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    ours, is_answered = os.open(here, os.O_RDWR), threading.Event()
+    truncating = in_thread(lambda: (os.ftruncate(ours, 0), is_answered.set(), threading.Event().wait()))
+    assert is_answered.wait(60)
+    # This is how /proc shows a thread that has its answer, and no core on which to apply the size in it.
+    status, shown = Path(f"/proc/{truncating.pid}/status"), lab.scratch / "status"
+    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
+    lab.run("mount", "--bind", shown, status)
+    growing = in_thread(lambda: (write_file(there, b"new", 0), os.fstat(ours).st_size))
+    is_early = growing.has_ended(5)
+    lab.run("umount", "--lazy", status)
+    expect(not is_early, "the size was raised while the truncate could still lower it")
+    assert growing.result()[1] == 3
 
 
 @known_issue("hidden-caller-races-with-a-refusal-or-a-truncate", sometimes=True)

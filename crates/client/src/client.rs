@@ -155,9 +155,11 @@ pub(crate) struct Core {
     /// Threads for [`Core::on_sync_thread`].
     syncs: Arc<ThreadPool>,
     /// [`Client::shutdown`] has begun, and may already have flushed any file.
-    is_stopping: AtomicBool,
+    pub is_stopping: AtomicBool,
     /// This client, or its predecessor, has asked for a lock on some file.
     pub has_used_locks: AtomicBool,
+    /// See [`Client::on_awaited_releases`].
+    pub await_releases: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`Client::end_stores`].
     pub refuses_pages: AtomicBool,
     /// See [`Client::on_new_size`].
@@ -285,6 +287,7 @@ impl Core {
             recovery,
             is_stopping: AtomicBool::new(false),
             has_used_locks: AtomicBool::new(false),
+            await_releases: OnceLock::new(),
             raise_size: OnceLock::new(),
             refuses_pages: AtomicBool::new(false),
         }

@@ -16,7 +16,7 @@ use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::await_last_part;
-use crate::{Error, Result, interrupt, locks};
+use crate::{Error, Result, interrupt};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
@@ -338,7 +338,7 @@ impl LeaseHolder for Core {
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
-            Notice::QueryLocks { serial, .. } => _ = locks::confirm(&inode, serial),
+            Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
             Notice::SizeChanged { serial, .. } => core.answer_size_notice(&inode, serial),
             Notice::QuerySize { serial, .. } => {
                 inode.state.lock().following.record_query(serial);

@@ -4,8 +4,9 @@ use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use catena_types::Moment;
+use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
 
 use crate::client::Core;
@@ -77,6 +78,21 @@ impl Client {
             _ => Err(Error::unexpected_reply()),
         }
     }
+
+    /// For a caller that hears of a file's last close only after `close` has returned. Before a lock is said to be still
+    /// held, `await_releases` is called. It must return once every such close of the file has been announced.
+    pub fn on_awaited_releases(&self, await_releases: impl Fn(InodeId) + Send + Sync + 'static) {
+        self.core.await_releases.get_or_init(|| Box::new(await_releases));
+    }
+
+    /// Says that [`Self::release`] is about to be called.
+    pub fn announce_release(&self, handle: Handle) {
+        if self.core.has_used_locks.load(SeqCst)
+            && let Ok(file) = self.core.handles.get(handle)
+        {
+            file.inode.state.lock().locks.record_releasing(handle);
+        }
+    }
 }
 
 impl Core {
@@ -88,6 +104,10 @@ impl Core {
         while self.has_lost_lock(state) {
             // The holder may have closed the file already, which the kernel reports late.
             if Moment::now() - *first_seen.get_or_insert_with(Moment::now) > MAX_RELEASE_DELAY {
+                self.await_releases(state);
+                if !self.has_lost_lock(state) {
+                    break;
+                }
                 return Err(Error::io(
                     "a lock on this file was lost; close its descriptor, or lock the file again",
                 ));
@@ -95,6 +115,28 @@ impl Core {
             Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
         }
         Ok(())
+    }
+
+    /// Answers meta's query, once meta has the unlocks of every file whose last `close` may have returned.
+    pub fn confirm_locks(&self, inode: &Inode, query: Serial) -> Result<()> {
+        let asked = Moment::now();
+        let mut state = inode.state.lock();
+        inode.wait_while(&mut state, |state| state.locks.awaits_release(asked, Moment::now()))?;
+        self.await_releases(&mut state);
+        let unlocking = state.locks.unlocking.clone();
+        inode
+            .wait_while(&mut state, |state| unlocking.iter().any(|it| state.locks.unlocking.contains(it)))?;
+        drop(state);
+        inode.session.call(Operation::ConfirmLocks { inode: inode.id, query }).map(drop)
+    }
+
+    /// Waits until the unlocks have begun for every last close that the kernel has queued. That takes only local steps.
+    fn await_releases(&self, state: &mut Guard<'_>) {
+        let inode = state.id;
+        Guard::unlocked(state, || self.await_releases.get().inspect(|await_releases| await_releases(inode)));
+        while state.locks.is_releasing() && !self.is_stopping.load(SeqCst) {
+            Guard::unlocked(state, || std::thread::sleep(Duration::from_millis(1)));
+        }
     }
 
     /// The handles through which the lock's owner holds locks, on any file.
@@ -158,17 +200,6 @@ impl Drop for Turn<'_> {
         askers.entry(self.wanted).and_modify(|count| *count -= 1);
         askers.retain(|_, count| *count > 0);
     }
-}
-
-/// Answers meta's query, once meta has the unlocks of every file whose last `close` may have returned.
-pub(crate) fn confirm(inode: &Inode, query: Serial) -> Result<()> {
-    let asked = Moment::now();
-    let mut state = inode.state.lock();
-    inode.wait_while(&mut state, |state| state.locks.awaits_release(asked, Moment::now()))?;
-    let unlocking = state.locks.unlocking.clone();
-    inode.wait_while(&mut state, |state| unlocking.iter().any(|it| state.locks.unlocking.contains(it)))?;
-    drop(state);
-    inode.session.call(Operation::ConfirmLocks { inode: inode.id, query }).map(drop)
 }
 
 /// The unlocks that a close must send to meta. New lock requests on the file wait until they have been sent.

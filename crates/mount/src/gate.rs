@@ -5,15 +5,20 @@
 //! the workers, so one of them sees the other.
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::fuse::ThreadState;
 use crate::fuse::slots::{SLOT_COUNT, Slot};
 
 /// A worker's activity is one of these, or its thread ID while it may be blocked in reading the device.
 const IDLE: i32 = 0;
 const SERVING: i32 = -1;
+/// It has read a request, and has yet to look at it.
+const RECEIVED: i32 = -2;
 /// Wakes a worker that is blocked in reading the device. Its default action is to do nothing.
 const WAKE_SIGNAL: i32 = libc::SIGURG;
 
@@ -49,19 +54,39 @@ impl Gate {
         })
     }
 
-    /// Waits until the gate is open, and runs `receive`, which a signal may interrupt. The worker then counts as
-    /// serving.
+    /// Waits until the gate is open, and runs `receive`, which a signal may interrupt. The worker is then not idle.
     pub fn receive<T>(&self, slot: &mut Slot, receive: impl FnOnce(&mut Slot) -> T) -> T {
         thread_local!(static THREAD: i32 = rustix::thread::gettid().as_raw_pid());
         self.enter(slot, THREAD.with(|thread| *thread));
         let received = receive(slot);
-        self.activities[slot.index].store(SERVING, SeqCst);
+        self.activities[slot.index].store(RECEIVED, SeqCst);
         if self.is_closed.load(SeqCst) {
             // A signal may be on its way. Take it now, rather than in a system call that does not expect it.
             drop(self.openings.lock());
             std::thread::yield_now();
         }
         received
+    }
+
+    /// Call once the worker has noted what it has received. See [`Self::await_receivers`].
+    pub fn end_receiving(&self, slot: &Slot) {
+        self.activities[slot.index].store(SERVING, SeqCst);
+    }
+
+    /// Returns once the workers have noted every request that the kernel has handed out so far.
+    pub fn await_receivers(&self) {
+        // A worker that sleeps in reading the device has not been given a request.
+        let is_asleep =
+            |thread| ThreadState::of(Path::new(&format!("/proc/self/task/{thread}"))) == ThreadState::Asleep;
+        for activity in &self.activities {
+            loop {
+                match activity.load(SeqCst) {
+                    IDLE | SERVING => break,
+                    thread @ 1.. if is_asleep(thread) && activity.load(SeqCst) == thread => break,
+                    _ => std::thread::sleep(Duration::from_micros(100)),
+                }
+            }
+        }
     }
 
     /// Waits until the gate is open. The worker then counts as serving.
@@ -97,6 +122,10 @@ impl Gate {
             }
         }
         is_idle
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.is_closed.load(SeqCst)
     }
 
     pub fn open(&self) {

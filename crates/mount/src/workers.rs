@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use catena_client::{Handle, InodeId};
 use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
@@ -97,6 +98,8 @@ impl Workers {
         });
         // Dropping the adapter would remove its records, which the next process needs if this one fails to start.
         std::mem::forget(workers.clone());
+        let asked = workers.clone();
+        workers.adapter.client.on_awaited_releases(move |inode| asked.await_releases(inode));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
         (0..receivers).try_for_each(|_| workers.spawn(None))?;
         Ok(workers)
@@ -167,6 +170,8 @@ impl Workers {
             };
             let request = Request::parse(&buffer[..length])?;
             let header = request.header;
+            self.note_release(&request);
+            self.gate.end_receiving(slot);
             self.note_request(request);
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
@@ -176,6 +181,21 @@ impl Workers {
             }
         }
         Ok(())
+    }
+
+    fn note_release(&self, request: &Request) {
+        if request.header.opcode == opcode::RELEASE
+            && let Ok(handle) = request.arguments.clone().take()
+        {
+            self.adapter.client.announce_release(Handle(handle));
+        }
+    }
+
+    /// Returns once the client has been told of every `RELEASE` of the file that the kernel has queued. It gives up during a
+    /// handover, or if all threads are in use: nothing is then received until calls end that may be waiting for this.
+    fn await_releases(&self, inode: InodeId) {
+        self.adapter.await_queue(inode, || self.gate.is_open() && self.counts.lock().receivers > 0);
+        self.gate.await_receivers();
     }
 
     /// Serves a suspended request again each time that a handover is called off.

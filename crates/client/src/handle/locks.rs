@@ -17,7 +17,8 @@ use catena_wire::meta::{self, LockKind};
 use super::Handle;
 use crate::recovery::LockFact;
 
-/// How long after a `close` the kernel may yet report that it was the file's last. It normally takes microseconds.
+/// How long after a `close` the kernel may yet queue the report that it was the file's last. It does so before `close`
+/// returns, unless all its places for background requests are taken.
 pub(crate) const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// The system call that a lock comes from: `flock` or `fcntl`. Locks of different families never conflict.
@@ -68,6 +69,8 @@ pub(crate) struct HeldLocks {
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
     flushed: HashMap<Handle, Moment>,
+    /// The handles whose last close has been reported, until their unlocks begin.
+    releasing: Vec<Handle>,
     /// How many callers are asking meta again for each lock.
     pub askers: HashMap<Wanted, usize>,
 }
@@ -132,7 +135,17 @@ impl HeldLocks {
         }
     }
 
-    /// Whether a handle with locks may have had its last close by `asked`, which the kernel has yet to report.
+    pub fn record_releasing(&mut self, handle: Handle) {
+        if self.handles().any(|known| known == handle) {
+            self.releasing.push(handle);
+        }
+    }
+
+    pub fn is_releasing(&self) -> bool {
+        !self.releasing.is_empty()
+    }
+
+    /// Whether a handle with locks may have had its last close by `asked`, which the kernel has yet to queue.
     pub fn awaits_release(&self, asked: Moment, now: Moment) -> bool {
         self.flushed.values().any(|&flushed| now - flushed.min(asked) < MAX_RELEASE_DELAY)
     }
@@ -212,6 +225,8 @@ impl HeldLocks {
         });
         let flushed = std::mem::take(&mut self.flushed);
         self.flushed = flushed.into_iter().filter(|&(handle, _)| self.is_used_by(handle)).collect();
+        let releasing = std::mem::take(&mut self.releasing).into_iter();
+        self.releasing = releasing.filter(|&handle| self.handles().any(|known| known == handle)).collect();
         self.unlocking.extend(unlocks.iter().map(|(holder, _)| holder));
         unlocks
     }

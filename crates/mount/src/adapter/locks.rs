@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use catena_client::{Handle, Lock, LockFamily, LockKind};
+use catena_client::{Handle, InodeId, Lock, LockFamily, LockKind};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
@@ -29,6 +29,14 @@ fn parse(request: LockIn) -> Result<Lock> {
 }
 
 impl Adapter {
+    /// See [`crate::fuse::Retrievals::await_queue`]. The kernel keeps a node until its `RELEASE` has been answered.
+    pub fn await_queue(&self, inode: InodeId, may_wait: impl Fn() -> bool) {
+        self.nodes
+            .all(inode)
+            .into_iter()
+            .any(|node| self.retrievals.await_queue(&self.device, node, &may_wait));
+    }
+
     pub(super) fn test_lock(&self, request: LockIn) -> Result<FileLock> {
         Ok(match self.client.test_lock(Handle(request.handle), parse(request)?).errno()? {
             Some(Lock { kind, pid, start, end, .. }) => {

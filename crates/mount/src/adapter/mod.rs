@@ -60,7 +60,7 @@ const AMBIGUOUS: Errno = Errno::INTR;
 
 /// Serves FUSE requests with one [`Client`], and tracks what the kernel has cached.
 pub struct Adapter {
-    client: Client,
+    pub client: Client,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,

@@ -110,16 +110,16 @@ pub fn is_visible(thread: u32) -> bool {
 }
 
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
-/// far longer than that takes. A thread that never gets the processor is given up on.
+/// far longer than that takes. A thread that waits for a core is waited for, however long that takes.
 pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
-    for _ in 0..2000 {
-        let is_runnable = ThreadState::of(&directory(thread)) == ThreadState::Runnable;
-        if !is_runnable || run_time(thread).is_none_or(|time| time > first + AMPLE) {
-            return;
-        }
-        std::thread::sleep(Duration::from_micros(500));
+    let mut pause = AMPLE;
+    while ThreadState::of(&directory(thread)) == ThreadState::Runnable
+        && run_time(thread).is_some_and(|time| time <= first + AMPLE)
+    {
+        std::thread::sleep(pause);
+        pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }
 }
 

@@ -28,3 +28,4 @@ pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, chec
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};
 pub use retrievals::Retrievals;
+pub use thread_state::ThreadState;

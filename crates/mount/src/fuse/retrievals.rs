@@ -1,7 +1,7 @@
 //! Fetches the bytes that the kernel has in a file's pages. They come as a request of their own, `FUSE_NOTIFY_REPLY`.
 
 use std::collections::HashMap;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use catena_types::Moment;
@@ -15,6 +15,7 @@ use super::{Device, Request};
 const MAX_BYTES: usize = 64 << 10;
 /// No request is received during a handover.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The kernel's own requests have even numbers, far below this.
 const FIRST_NUMBER: u64 = 1 << 62;
 
@@ -26,12 +27,30 @@ impl Retrievals {
     /// Overwrites `pages` with the node's cached bytes from `offset` on, as far as they can be had.
     pub fn refresh(&self, device: &Device, node: u64, offset: u64, pages: &mut [u8]) {
         for (piece, offset) in pages.chunks_mut(MAX_BYTES).zip((offset..).step_by(MAX_BYTES)) {
-            let Some(bytes) = self.fetch(device, node, offset, piece.len()) else { return };
+            let wait = |answer: Receiver<_>| answer.recv_timeout(MAX_WAIT).ok();
+            let Some(bytes) = self.ask(device, node, offset, piece.len(), wait) else { return };
             piece.iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
         }
     }
 
-    fn fetch(&self, device: &Device, node: u64, offset: u64, length: usize) -> Option<Vec<u8>> {
+    /// Waits, while `may_wait`, until the kernel has handed out every request that it has queued so far, which it does in
+    /// order. Returns false if the kernel no longer has the file's `node`.
+    pub fn await_queue(&self, device: &Device, node: u64, may_wait: impl Fn() -> bool) -> bool {
+        let wait = |answer: Receiver<_>| {
+            while may_wait() && answer.recv_timeout(POLL_INTERVAL).is_err() {}
+            Some(())
+        };
+        self.ask(device, node, 0, 0, wait).is_some()
+    }
+
+    fn ask<T>(
+        &self,
+        device: &Device,
+        node: u64,
+        offset: u64,
+        length: usize,
+        wait: impl FnOnce(Receiver<Vec<u8>>) -> Option<T>,
+    ) -> Option<T> {
         let ((sender, bytes), mut waiting) = (sync_channel(1), self.0.lock());
         // Numbers follow the clock, so that the answer to an earlier serving process is never taken for ours.
         let first = FIRST_NUMBER + 2 * Moment::now().0.as_nanos() as u64;
@@ -39,7 +58,7 @@ impl Retrievals {
         waiting.insert(number, sender);
         drop(waiting);
         let asked = device.retrieve(number, node, offset, length as u32);
-        let bytes = asked.ok().and_then(|()| bytes.recv_timeout(MAX_WAIT).ok());
+        let bytes = asked.ok().and_then(|()| wait(bytes));
         self.0.lock().remove(&number);
         bytes
     }

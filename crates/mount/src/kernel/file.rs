@@ -15,8 +15,8 @@ use crate::fuse::caller;
 
 /// Bounds the work of saving a change. After a crash, the sizes between merged ranges count as possible.
 const MAX_SAVED_RANGES: usize = 8;
-/// A writing thread changes the kernel's attributes when it wakes to our reply. It is assumed to have done so after
-/// this long.
+/// A thread changes the kernel's attributes when it wakes to our reply. Where `/proc` cannot tell, it is assumed to have
+/// done so after this long. A write that wakes later does no more harm than a new write, which can come at any time.
 const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 
 /// What the kernel may have cached for one FUSE node.
