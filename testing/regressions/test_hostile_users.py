@@ -120,9 +120,12 @@ def race_with_chmod(lab, call, modes=(0o755, 0o700), is_covered=False, hidden_ca
     return False
 
 
-def test_another_hosts_chmod_of_a_directory_applies_at_once(lab):
+@pytest.mark.parametrize("is_covered", [False, True])
+def test_another_hosts_chmod_of_a_directory_applies_at_once(lab, is_covered):
     opened = race_with_chmod(
-        lab, lambda directory: os.close(os.open("secret", os.O_RDONLY, dir_fd=directory)), is_covered=True
+        lab,
+        lambda directory: os.close(os.open("secret", os.O_RDONLY, dir_fd=directory)),
+        is_covered=is_covered,
     )
     expect(not opened, "a user opened a file after chmod 700 of its directory had returned")
 
@@ -131,8 +134,9 @@ def may_use(mode):
     return lambda directory: os.access(f"/proc/self/fd/{directory}", mode, effective_ids=True)
 
 
-def test_access_answers_by_the_mode_that_another_host_has_just_set(lab):
-    expect(not race_with_chmod(lab, may_use(os.X_OK), is_covered=True), "access went by the old mode")
+@pytest.mark.parametrize("is_covered", [False, True])
+def test_access_answers_by_the_mode_that_another_host_has_just_set(lab, is_covered):
+    expect(not race_with_chmod(lab, may_use(os.X_OK), is_covered=is_covered), "access went by the old mode")
 
 
 def test_fchdir_goes_by_the_mode_that_another_host_has_just_set(lab):

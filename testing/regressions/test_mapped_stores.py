@@ -18,6 +18,7 @@ from harness import (
     Mapping,
     attempt,
     checked,
+    eventually,
     expect,
     in_process,
     in_thread,
@@ -676,3 +677,28 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
         found = mapping.load(0, 1)
         expect(found == b"\0", f"a load gives {found} after a read gave a zero")
         assert punch.result() == 0
+
+
+@known_issue("mapping-lags-behind-a-punch-in-progress", sometimes=True)
+def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab):
+    lab.up(mounts=3, hidden_callers=True)
+    write_file(lab.path(1, "source"), b"s" * MIB)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.pwrite(target, b"o" * 2 * PAGE, 0)
+    array = Mapping(target, 2 * PAGE)
+    # The kernel drops the write's range, and then waits for its buffer, which only the third mount can supply.
+    os.pwrite(other := opened(lab.path(2, "buffer")), b"n" * 2 * PAGE, 0)
+    buffer = Mapping(other, 2 * PAGE, writable=False)
+    lab.do("pause", "mount-2")
+    write = in_thread(libc.pwrite, target, buffer.address, 2 * PAGE, 0)
+    write.settle()
+    array.load(0, 2 * PAGE)
+    # A stalled read into the first page stalls that page's write-back, and so the drop of the second page.
+    lab.each("pause", *lab.servers())
+    in_thread(libc.pread, source, array.address, PAGE, 0).settle()
+    lab.do("resume", "mount-2")
+    is_written = eventually(lambda: os.pread(target, 1, PAGE) == b"n", 4)
+    load = in_thread(array.load, PAGE, 1)
+    load.settle()
+    lab.each("resume", *lab.servers())
+    expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
