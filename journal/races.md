@@ -26,7 +26,8 @@ of the calls that keeps to the clock and that one file on one disk would explain
 Each direction between two nodes has its own *weather*, redrawn every 300 ms. Uniform jitter would only slow everything alike; a bug needs one slow link among quick ones. A profiling timer also puts the library hosts' threads to sleep at random instructions.
 
 **The first version missed the bug**, in 50,000 calls. Every round had most kinds of call, and one truncate or punch makes a file owned, where the bug cannot occur. With two to five kinds to a round, and most threads keeping
-to one, it took 10 s. Appends that nobody has read can be ordered in too many ways, so each is first told where some read saw it. About one round in a hundred still exceeds the search's limit, and is counted as undecided.
+to one, it took 10 s. Changes that nobody has read yet can be ordered in too many ways. So the search forgets the cells that no later read sees, and drops an order as soon as a cell is not where it will be seen.
+It first tries the orders in which only those parts of lost writes survive that were seen. A round that still exceeds the search's limit is counted as undecided: none of 534 rounds without a frail host, and 5 of 1,357 with one. The table below is from before that.
 
 ## Does it find bugs?
 

@@ -9,10 +9,17 @@ locks, and every read of a lost write was discarded. In the races, any earlier w
 
 **Fix.** Tests ask for the kernel's version. A silence of under 4 s excuses only waiting. A host may read its lost write only until another has replaced it.
 Only an unsynced write excuses a failed read. The model test of snapshots has its 150 steps and its new reader again, and a large append behind a lost one
-has a test again. None of this uncovered a bug.
+has a test again.
+Zeros and failed pages in chaos's mapped files of fixed size are judged, and no longer replaced by a `pread`. While a host's write is in doubt, the races check every other write that it reads.
+Their [search](../races.md) decides all but about four rounds in a thousand, and not all but a few in a hundred. None of this uncovered a bug.
 
-Still open: the races pass the few rounds in a hundred that have too many orders to search, and only count them. CI runs chaos with `--ignore-stalls`, because its
-machine is too busy to keep time, and leaves out `many_more_crashes`. The simulator has no restore.
+**What remains.**
 
-**Test.** None for what is open, which is itself a lack of checks. For the rest, `a_short_silence_excuses_no_error` and `a_woken_host_must_not_read_its_old_buffer` in
+- While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
+- In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
+- CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
+- CI leaves out `many_more_crashes`, and the simulator has no restore. Restores are tested on real clusters.
+
+**Test.** `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs` is expected to fail. For the fixes, the test before it and
+`many_concurrent_changes_that_are_seen_late_or_never_get_a_verdict` there, `a_short_silence_excuses_no_error` and `a_woken_host_must_not_read_its_old_buffer` in
 `testing/chaos`, and `a_large_append_does_not_follow_one_that_is_lost` in `crates/catena/tests/files/leases.rs`.

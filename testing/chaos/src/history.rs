@@ -140,6 +140,8 @@ pub enum Mapped {
     No,
     /// Each read first opens the file once more, which must make the mapping current.
     Reopened,
+    /// As `Reopened`, within a file whose size never changes.
+    ReopenedFixed,
     Kept,
 }
 

@@ -15,14 +15,26 @@ pub trait Model: Clone + Default + Eq + Hash {
     /// One operation on the object, together with its answer.
     type Step: Clone;
 
-    /// The search gives up after this many situations. Appends that nobody reads for long can be ordered in
-    /// too many ways.
+    /// The search gives up after this many situations.
     const MAX_SITUATIONS: usize = 200_000;
 
     /// Returns false if the step could not have had its answer in this state.
     fn apply(&mut self, step: &Self::Step) -> bool;
     /// Whether it leaves every state as it is.
     fn only_looks(step: &Self::Step) -> bool;
+
+    /// Shortens the search, after a step from the state `before`. It may forget what none of the `remaining` steps can
+    /// observe, so that more situations are equal. Returns false if one of them can never have its answer now.
+    fn look_ahead<'a>(
+        &mut self,
+        _before: &Self,
+        _remaining: impl Iterator<Item = &'a Event<Self::Step>>,
+    ) -> bool
+    where
+        Self::Step: 'a,
+    {
+        true
+    }
 }
 
 /// A step, and when it ran.
@@ -137,7 +149,10 @@ impl<M: Model> Situation<M> {
         };
         let after = |index: usize| {
             let mut state = self.state.clone();
-            state.apply(&events[index].step).then(|| without(index, state))
+            let due = self.due.iter().filter(|&&other| other != index).map(|&other| &events[other]);
+            let fits = state.apply(&events[index].step)
+                && state.look_ahead(&self.state, due.chain(&events[self.begun..]));
+            fits.then(|| without(index, state))
         };
         let due = self.due.iter().copied();
         // A step that changes nothing and fits now can never be better placed later.

@@ -19,6 +19,8 @@ pub const PERMISSIONS: u16 = 0o600;
 pub type Cell = u32;
 /// What nobody wrote: a torn cell, or part of one.
 pub const GARBAGE: Cell = Cell::MAX;
+/// Stands in the checker's model for every written cell that no later call sees.
+pub const UNSEEN: Cell = GARBAGE - 1;
 
 #[derive(Clone, Copy, Debug)]
 /// How a round's cells map to byte offsets.
@@ -55,7 +57,7 @@ impl Geometry {
     pub fn decode(self, bytes: &[u8]) -> Vec<Cell> {
         let decode = |bytes: &[u8]| {
             let cell = bytes.first_chunk().map_or(GARBAGE, |word| Cell::from_le_bytes(*word));
-            if bytes == self.fill(cell) { cell } else { GARBAGE }
+            if cell < UNSEEN && bytes == self.fill(cell) { cell } else { GARBAGE }
         };
         bytes.chunks(self.cell_bytes as usize).map(decode).collect()
     }

@@ -37,14 +37,16 @@ impl Opened {
     }
 
     /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
-    /// A kept mapping is read only within a file of fixed size, so its failure is an error: a program would get `SIGBUS`.
+    /// Within a file of fixed size, zeros are an answer and a failure is an error: a program would get `SIGBUS`.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
         let Some(mapping) = &self.mapping else { return Ok(None) };
-        if self.mode.mapped == Mapped::Kept {
-            return mapping.load(offset, bytes).map(|()| Some(bytes.len())).map_err(|error| errno(&error));
-        }
         let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
-        let size = fs::fstat(fs::open(path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64;
+        let reopen =
+            || Ok::<_, Errno>(fs::fstat(fs::open(&path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64);
+        let size = (self.mode.mapped != Mapped::Kept).then(reopen).transpose()?;
+        let Some(size) = size.filter(|_| self.mode.mapped == Mapped::Reopened) else {
+            return mapping.load(offset, bytes).map(|()| Some(bytes.len())).map_err(|error| errno(&error));
+        };
         let length = bytes.len().min(size.saturating_sub(offset) as usize);
         let is_loaded = mapping.load(offset, &mut bytes[..length]).is_ok();
         let may_be_past_end = bytes[..length].ends_with(&[0; 8]);

@@ -25,8 +25,8 @@ pub const WORKLOAD: Workload = Workload { name: "mappings", start, audit, check 
 const CONTESTED: &str = "mappings/contested";
 /// With how each is changed, and how it is watched.
 const FILES: [(&str, Mapped, Mapped); 5] = [
-    ("mappings/stored", Mapped::Reopened, Mapped::Reopened),
-    ("mappings/written", Mapped::No, Mapped::Reopened),
+    ("mappings/stored", Mapped::ReopenedFixed, Mapped::ReopenedFixed),
+    ("mappings/written", Mapped::No, Mapped::ReopenedFixed),
     ("mappings/kept", Mapped::No, Mapped::Kept),
     ("mappings/cached", Mapped::No, Mapped::No),
     (CONTESTED, Mapped::Kept, Mapped::Kept),
@@ -54,7 +54,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
                 // A store includes its `msync`. A synced write cannot be excused as lost if no watcher ever
                 // sees it. But a sync sets the file's time, and then the kernel drops the pages by itself at
                 // the next `open`.
-                let is_reopened = (changed, watched) == (Mapped::No, Mapped::Reopened);
+                let is_reopened = (changed, watched) == (Mapped::No, Mapped::ReopenedFixed);
                 let flush = if is_reopened { Flush::OnRequest } else { Flush::Always };
                 let mode = Mode { mapped: changed, flush, ..plain(Access::Update) };
                 let file = recorder.open(host, path, mode)?;

@@ -1,10 +1,10 @@
 //! One file's bytes and size. A call is one step for each chunk that it touches, but an append is always one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use crate::history::{Answer, Call, Cell, Geometry, Request};
-use catena_harness::linearizability::{Event, Model};
+use crate::history::{Answer, Call, Cell, Geometry, Request, UNSEEN};
+use catena_harness::linearizability::{self, Event, Model, Outcome, Verdict, search};
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 /// The sequential model of a file's contents.
@@ -35,6 +35,28 @@ pub enum Step {
     },
 }
 
+impl Step {
+    /// The size that it saw, if any.
+    fn end_of_file(&self) -> Option<usize> {
+        match self {
+            Step::Size(size) => Some(*size),
+            Step::See { at, cells, short: true } => Some(at + cells.len()),
+            Step::Append { at, .. } => *at,
+            _ => None,
+        }
+    }
+
+    /// The cells that it saw, other than holes, with their positions.
+    pub fn written_cells(&self) -> impl Iterator<Item = (usize, Cell)> {
+        let (at, cells) = match self {
+            Step::See { at, cells, .. } => (*at, &cells[..]),
+            Step::Peek(at, cell) => (*at, std::slice::from_ref(cell)),
+            _ => (0, &[][..]),
+        };
+        (at..).zip(cells.iter().copied()).filter(|&(_, cell)| cell != 0)
+    }
+}
+
 impl Model for Contents {
     type Step = Step;
 
@@ -61,21 +83,54 @@ impl Model for Contents {
     fn only_looks(step: &Step) -> bool {
         matches!(step, Step::Size(_) | Step::Peek(..) | Step::See { .. })
     }
+
+    /// No cell is written twice, or moves. So one that is yet to be seen must be where it will be seen, and stay there.
+    fn look_ahead<'a>(&mut self, before: &Self, remaining: impl Iterator<Item = &'a Event<Step>>) -> bool {
+        let mut places = HashMap::new();
+        for event in remaining {
+            for (at, cell) in event.step.written_cells() {
+                assert!(!event.is_optional, "a call that saw cells has taken effect");
+                if before.0.get(at) == Some(&cell) && self.0.get(at) != Some(&cell) {
+                    return false;
+                }
+                places.insert(cell, at);
+            }
+        }
+        for (cell, at) in self.0.iter_mut().zip(0..).filter(|(cell, _)| **cell != 0) {
+            match places.get(cell) {
+                None => *cell = UNSEEN,
+                Some(&place) if place != at => return false,
+                Some(_) => {}
+            }
+        }
+        true
+    }
 }
 
-/// Tells each append where it was seen. The search would find that out too, after trying every other place.
-pub fn place_appends(events: &mut [Event<Step>]) {
-    let mut places = HashMap::new();
-    for event in events.iter() {
-        if let Step::See { at, cells, .. } = &event.step {
-            places.extend(cells.iter().copied().zip(*at..));
+/// Most orders differ only in which parts of the changes in doubt have survived. So this first looks for one in which only
+/// the cells that were seen have, then for one without the other overwritten cells that lie inside the file, and then for any.
+pub fn judge(mut events: Vec<Event<Step>>) -> Verdict {
+    events.sort_by_key(|event| event.time.start);
+    let seen: HashSet<_> =
+        events.iter().flat_map(|event| event.step.written_cells()).map(|it| it.1).collect();
+    let ends: HashSet<_> = events.iter().filter_map(|event| event.step.end_of_file()).collect();
+    let was_seen = |step: &Step| match step {
+        Step::Put { cells, .. } | Step::Append { cells, .. } => {
+            cells.clone().any(|cell| seen.contains(&cell))
         }
+        _ => false,
+    };
+    events.iter_mut().for_each(|event| event.is_optional &= !was_seen(&event.step));
+    let is_ordered_with = |may_survive: &dyn Fn(&Step) -> bool| {
+        let kept = events.iter().filter(|event| !event.is_optional || may_survive(&event.step));
+        let kept = Vec::from_iter(kept.cloned());
+        kept.len() < events.len() && matches!(search::<Contents>(&kept), Outcome::Ordered)
+    };
+    let may_matter = |step: &Step| !matches!(step, Step::Put { at, .. } if !ends.contains(&(at + 1)));
+    if is_ordered_with(&|_| false) || is_ordered_with(&may_matter) {
+        return Verdict::Explained;
     }
-    for event in events {
-        if let Step::Append { at: at @ None, cells } = &mut event.step {
-            *at = cells.clone().zip(0..).find_map(|(cell, index)| places.get(&cell)?.checked_sub(index));
-        }
-    }
+    linearizability::judge::<Contents>(events)
 }
 
 /// Of a call that `may_be_lost`, any cells may have survived.

@@ -30,7 +30,7 @@ use catena_client::{LockKind, RenameMode};
 pub use catena_harness::linearizability::Verdict;
 use catena_harness::linearizability::{Event, Model, judge};
 
-use crate::history::{Answer, Call, Geometry, Opening, Request};
+use crate::history::{Answer, Call, Cell, Geometry, Opening, Request};
 
 /// The calls are in the order in which they began.
 pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
@@ -51,7 +51,7 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
         let mut on_attributes = events(calls, steps);
         on_attributes.extend(events_of_failed_locks(calls, inode));
         verdicts.push(judge::<attributes::Attributes>(on_attributes));
-        verdicts.push(judge::<contents::Contents>(events_of_contents(geometry, calls, inode)));
+        verdicts.push(contents::judge(events_of_contents(geometry, calls, inode)));
     }
     let gravity = |verdict: &Verdict| match verdict {
         Verdict::Explained => 0,
@@ -253,7 +253,13 @@ fn events_of_failed_locks(calls: &[Call], inode: u64) -> Vec<Event<attributes::S
 
 fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Event<contents::Step>> {
     let on_file = Vec::from_iter(calls.iter().filter(|call| call.inode == Some(inode)));
-    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| doubt(call, &on_file)));
+    let doubts = Vec::from_iter(on_file.iter().filter_map(|call| Some((call, doubt(call, &on_file)?))));
+    let is_in_doubt = |cell: Cell| {
+        doubts.iter().any(|(change, _)| match &change.request {
+            Request::Write { cells, .. } | Request::Append { cells, .. } => cells.contains(&cell),
+            _ => false,
+        })
+    };
     let steps = |call: &Call| match (&call.request, &call.answer) {
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
@@ -264,20 +270,29 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         }
         _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
     };
-    let mut events = events(calls, steps);
+    // Until changes were lost, their own host could see them. So only the other writes that it saw are checked.
+    let certain_steps = |call: &Call| {
+        let overlaps = |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
+        if !call.is_frail || !doubts.iter().any(|(_, doubt)| overlaps(doubt)) {
+            return steps(call);
+        }
+        let (looks, mut kept): (Vec<_>, Vec<_>) =
+            steps(call).into_iter().partition(contents::Contents::only_looks);
+        let seen =
+            looks.iter().flat_map(contents::Step::written_cells).filter(|&(_, cell)| !is_in_doubt(cell));
+        kept.extend(seen.map(|(at, cell)| contents::Step::Peek(at, cell)));
+        kept
+    };
+    let mut events = events(calls, certain_steps);
     events.retain_mut(|event| {
         let call = &calls[event.call];
         if contents::Contents::only_looks(&event.step) {
-            // Until they were lost, their own host could read the writes.
-            let overlaps =
-                |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
-            return !(call.is_frail && doubts.iter().any(overlaps));
+            return true;
         }
         event.is_optional = doubt(call, &on_file).is_some();
         event.time.end = event.time.end.min(lock_passed_on(call, calls).unwrap_or(Duration::MAX));
         event.time.start <= event.time.end
     });
-    contents::place_appends(&mut events);
     events
 }
 

@@ -1,7 +1,7 @@
 //! Histories with known verdicts. Each linearizable one is paired with a similar one that is not.
 
 use super::*;
-use crate::history::{CHUNK_BYTES, Cell};
+use crate::history::{CHUNK_BYTES, GARBAGE};
 
 const SMALL: Geometry = Geometry { origin: 0, cell_bytes: 8 };
 
@@ -121,6 +121,28 @@ fn a_killed_callers_write_that_its_own_host_has_read_may_be_lost_only_if_its_syn
     assert!(is_explained(SMALL, &history(true, failed())));
     assert!(!is_explained(SMALL, &history(true, Answer::Done)));
     assert!(!is_explained(SMALL, &history(false, failed())));
+}
+
+/// A frail host reads while its write of cell 3 is in doubt. Another host has replaced cell 1 by cell 2 before.
+fn read_in_doubt(seen: &[Cell]) -> [Call; 5] {
+    let frail = |call| Call { is_frail: true, host: "frail".into(), ..call };
+    let close = call(0, 8..9, Request::Close, Answer::Failed(libc::EIO));
+    let (first, second, lost) = (write(1, 0..1, 0, 1..2), write(1, 2..3, 0, 2..3), write(0, 4..5, 1, 3..4));
+    [first, second, frail(lost), frail(read(6..7, seen)), frail(close)]
+}
+
+#[test]
+fn a_host_whose_write_is_in_doubt_must_not_read_replaced_or_torn_cells() {
+    assert!(is_explained(SMALL, &read_in_doubt(&[2, 3])));
+    assert!(!is_explained(SMALL, &read_in_doubt(&[1, 3])));
+    assert!(!is_explained(SMALL, &read_in_doubt(&[2, GARBAGE])));
+}
+
+// Known issue: checks-excused-wrong-answers
+#[test]
+#[should_panic(expected = "a false hole was excused")]
+fn a_host_whose_write_is_in_doubt_must_not_read_false_holes() {
+    assert!(!is_explained(SMALL, &read_in_doubt(&[0, 3])), "a false hole was excused");
 }
 
 #[test]
@@ -265,4 +287,27 @@ fn only_one_of_two_rivals_wins_a_name_or_a_lock() {
         assert!(is_explained(SMALL, &history(Answer::Failed(refusal))));
         assert!(!is_explained(SMALL, &history(Answer::Done)));
     }
+}
+
+#[test]
+fn many_concurrent_changes_that_are_seen_late_or_never_get_a_verdict() {
+    let append =
+        |thread, time, cells| call(thread, time, Request::Append { cells, asks_where: false }, Answer::Done);
+    let history = |last| {
+        let mut calls = Vec::new();
+        for turn in 0..8 {
+            let (time, cell) =
+                (2 * turn as u64..2 * turn as u64 + 1, |thread| (1 + 6 * turn + thread) as Cell);
+            calls.extend((0..3).map(|it| write(it, time.clone(), turn, cell(it)..cell(it) + 1)));
+        }
+        for turn in 0..8 {
+            let (time, cell) =
+                (20 + 2 * turn as u64..21 + 2 * turn as u64, |thread| (4 + 6 * turn + thread) as Cell);
+            calls.extend((0..3).map(|it| append(it, time.clone(), cell(it)..cell(it) + 1)));
+        }
+        calls.push(read(40..41, &[1, 8, 15, 19, 26, 33, 37, last]));
+        calls
+    };
+    assert!(is_explained(SMALL, &history(44)));
+    assert!(matches!(check(SMALL, &history(0)), Verdict::Wrong(_)));
 }
