@@ -19,9 +19,13 @@ Beside twelve sequential writers, a direct read of that disk took 13 ms and not 
 The hedges were reproduced with four copies of that test at a nice value of 12, beside twelve busy loops on two cores. In 20 runs it counted up to 61, with a median of about 12.
 With the fix it counted at most 10. The cost: for up to 2 s after a slow handshake, a read that the budget cannot hedge may wait 0.5 s for a frozen server, and not 0.15 s.
 
-**What remains.** No run on two busy cores has yet passed as a whole.
+**What remains.** No run on two busy cores has yet passed as a whole. In the latest, the machine had up to 15 runnable threads for each core, and four tests failed. None saw a wrong answer or lost data.
+
+- Two chaos tests counted calls that took 92 to 210 s as hung, and one of them did not finish its audit. In the other, the median call took 0.5 s. The 16 slowest calls of each run all went through a mapping.
+  Chaos keeps all of a host's mappings in one process, so they probably queued for its memory lock, which `mmap` and page faults hold while they wait for the mount. A process for each mapping has not been tried.
+- In two tests of `crates/catena/tests/files/repair.rs`, the manager did not give its status within the 3 s that the lab allows. Why has not been traced.
 
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.
 
-**Test.** None for what remains, which has not shown. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
+**Test.** None for what remains, which needs a machine so overloaded that the other tests would fail too. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
