@@ -20,5 +20,6 @@ If that write-back does not reach the mount for 1 s, it may need the write's own
 The kernel has just dropped the write's range itself, so this matters only if the file has two sets of pages, or if threads have read those pages again in between and stored to one.
 With two sets, a load can then be stale even after the write has returned, until the drop ends. [Going around](mapping-stays-stale-on-a-cut-off-host.md) the page would narrow this further, and has not been tried here.
 
-**Test.** None for what remains, which needs the mount's memory or the kernel's queue to stay full just then. The tests in `mount/src/kernel/page_reads.rs` show a stalled change and a stalled read, and
+**Test.** `test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back` fills the kernel's queue, and is expected to fail. It may pass on a busy machine.
+The tests in `mount/src/kernel/page_reads.rs` show a stalled change and a stalled read, and
 `test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole` and `test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held` in `testing/regressions/test_mapped_stores.py` show the rest.

@@ -683,19 +683,27 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
 def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab):
     lab.up(mounts=3, hidden_callers=True)
     write_file(lab.path(1, "source"), b"s" * MIB)
-    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY | os.O_DIRECT), opened(lab.path(0, "array"))
     os.pwrite(target, b"o" * 2 * PAGE, 0)
-    array = Mapping(target, 2 * PAGE)
-    # The kernel drops the write's range, and then waits for its buffer, which only the third mount can supply.
+    array, device, connections = (
+        Mapping(target, 2 * PAGE),
+        os.fstat(target).st_dev,
+        lab.scratch / "connections",
+    )
+    # The kernel drops the write's range, and then waits for its buffer, which only the third mount can
+    # supply.
     os.pwrite(other := opened(lab.path(2, "buffer")), b"n" * 2 * PAGE, 0)
     buffer = Mapping(other, 2 * PAGE, writable=False)
     lab.do("pause", "mount-2")
     write = in_thread(libc.pwrite, target, buffer.address, 2 * PAGE, 0)
     write.settle()
     array.load(0, 2 * PAGE)
-    # A stalled read into the first page stalls that page's write-back, and so the drop of the second page.
+    # A stalled read takes the only place in the kernel's queue. That stalls the first page's write-back, and
+    # so the drop of the second page.
+    array.store(0, b"m")
+    (connections / str(os.major(device) << 20 | os.minor(device)) / "max_background").write_text("1")
     lab.each("pause", *lab.servers())
-    in_thread(libc.pread, source, array.address, PAGE, 0).settle()
+    in_thread(lambda: AsyncIo.read(source, PAGE, 0).wait()).settle()
     lab.do("resume", "mount-2")
     is_written = eventually(lambda: os.pread(target, 1, PAGE) == b"n", 4)
     load = in_thread(array.load, PAGE, 1)

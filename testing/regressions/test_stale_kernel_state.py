@@ -620,7 +620,8 @@ def test_a_lock_is_free_after_its_last_close_although_the_mount_is_slow_to_hear_
     lab.up()
     holder, other = (os.open(path, os.O_RDONLY | os.O_CREAT) for path in lab.paths("lock"))
     fcntl.flock(holder, fcntl.LOCK_EX)
-    # The mapping keeps the file open. So the last close comes long after the flush, as if it had waited for a core.
+    # The mapping keeps the file open. So the last close comes long after the flush, as if it had waited for a
+    # core.
     mapping = Mapping(holder, PAGE, writable=False)
     os.close(holder)
     time.sleep(1.1)
@@ -744,7 +745,8 @@ def test_a_fifo_keeps_its_reader_when_it_is_moved_out_of_a_busy_directory(lab):
     lab.path(0, "old").mkdir()
     os.mkfifo(lab.path(0, "old/fifo"))
     os.open(lab.path(0, "old/fifo"), os.O_RDONLY | os.O_NONBLOCK)
-    # A listing keeps the directory's lock while it waits for its buffer, which only the third mount can supply.
+    # A listing keeps the directory's lock while it waits for its buffer, which only the third mount can
+    # supply.
     directory, other = (
         os.open(lab.path(0, "old"), os.O_RDONLY),
         os.open(lab.path(2, "buffer"), os.O_RDWR | os.O_CREAT),
