@@ -29,11 +29,19 @@ still about to apply an older, larger size. Two hosts that truncate at once woul
 
 ## Who follows
 
-At first every descriptor that could read followed from its `open`. An existing test then failed: a plain `io_submit` write at offset 0 got `EINTR`.
-The raise had put the write inside the kernel's size, so the kernel no longer kept its caller waiting, and the mount could not [tell it from an append](ambiguous-writes.md)
-at the earlier size. Hidden callers that write slices of one file would be refused in the same way, and every appender to a shared log would wait for all the others.
+Every descriptor that can read follows from its `open`. For a while, those that looked like a writer's followed only from their first read. But the kernel answers a read past its size by itself,
+so such a descriptor could report a false end of file again and again.
 
-So a descriptor that looks like a writer's follows only from its first read. [The bug's file](bugs/false-end-of-file-at-the-remembered-size.md) lists those.
+## Raising under the inode lock
+
+A raise made valid writes fail. It put a plain `io_submit` write inside the kernel's size, so the kernel no longer kept its caller waiting, and the mount could not [tell it from an append](ambiguous-writes.md)
+that had read the earlier size just before the raise.
+
+No such append exists if the raise happens under the kernel's inode lock: an append at the current size extends the file, and so holds that lock until it is answered. No notification takes the lock.
+So a thread of the mount opens the file by its handle and removes an extended attribute that cannot exist. The kernel holds the lock until the mount answers that request, which it does after the raise (`mount/src/fuse/own_calls.rs`).
+
+The mount does this only if the file is open for writing on its host. It raises the size without the lock, and keeps the old one as possible, if it is not root, if its mount point is covered,
+or after 10 ms if it is serving a write or a truncate, which may have the lock and be waiting for the other host.
 
 ## Measurements
 
@@ -48,3 +56,6 @@ There were two alternating runs. The new code was a test build and the old a rel
 | `open` and `close` of a file that another host owns | 1,398, 1,456 | 520, 407 |
 
 With no follower, three runs of two test builds differed by less than their noise: 7,390 to 18,990 small writes before and 15,793 to 22,431 after, and 4,118 to 4,332 appends before and 3,396 to 4,313 after.
+
+Since every descriptor that can read follows, three hosts that each write 48 MiB of a new file through `O_RDWR` reach 130, 147 and 226 MiB/s, where they reached 407, 455 and 431
+(alternating runs of test builds, five times overloaded). Descriptors with `O_WRONLY` do not follow.

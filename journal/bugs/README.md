@@ -9,7 +9,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [Chunks that were punched out still count against the quota](punched-chunks-still-count.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
@@ -29,6 +28,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
+| [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
@@ -123,9 +123,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
+| [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
+| [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
 | [`tar --sparse` on another host archived zeros](written-file-shows-no-blocks.md) | wrong answer |

@@ -7,18 +7,18 @@
 
 **Cause.** The kernel compares the offset with the remembered size, and returns 0 without asking the mount.
 
-**Fix.** A host that has a file open for reading [follows its size](../followed-sizes.md). A call that changes the size, synced or not, returns only once every
+**Fix.** A host that has a file open for reading, with or without writing, [follows its size](../followed-sizes.md). A call that changes the size, synced or not, returns only once every
 follower has raised its remembered size.
 
 **Cost.** While another host follows a file, each write that extends it is as slow as a synced one, and waits for up to 11 s if a follower has died.
-A write that [may be an append](valid-calls-fail-with-no-fault.md) is refused at more offsets on a host that follows. Files that no other host has open cost nothing more.
+A write that [may be an append](valid-calls-fail-with-no-fault.md) is refused at more offsets on a host that follows, unless the mount [gets the kernel's inode lock](../followed-sizes.md#raising-under-the-inode-lock).
+Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, and so [lose their write-behind](../followed-sizes.md#measurements). Files that no other host has open cost nothing more.
 
 **What remains.**
 
-- A descriptor that is also open for writing follows only from its first read, if the file was empty, the caller is hidden, or it has `O_APPEND` or `O_DIRECT`.
-  That first read can stop at the old size. Following these at once was tried, and [made valid writes fail](../followed-sizes.md#who-follows).
 - Nothing reaches a host that has been cut off for 10 s, until a second after it is back. A writer of the previous release announces nothing, so its synced bytes take a second too.
 - If the growth overlaps a `stat` on this host that finds the file shorter than the remembered size, or overlaps a truncate on this host, that reply can lower the size again for a moment.
 
 **Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the five tests after it in `testing/regressions/test_stale_kernel_state.py`, and
-`crates/meta/src/volume/tests/followers.rs`. The cases `at once` of `test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added` are expected to fail.
+`crates/meta/src/volume/tests/followers.rs`. `test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added` covers descriptors that also write.
+`test_reading_on_a_host_that_is_cut_off_does_not_stop_at_the_old_end` there is expected to fail.

@@ -16,5 +16,5 @@ The kernel repeats read-ahead by itself, with the new version. If that read is o
 would give `SIGBUS` for valid bytes, so it is answered. Nor does the mount notice when one of this host's writes to another page overtakes the read.
 The zeros last until the next `stat` or `open`. No message lets the mount lower the remembered size.
 
-**Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened`,
-whose case of the last page alone is expected to fail, in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened`
+in `testing/regressions/test_stale_kernel_state.py`. `test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read` there is expected to fail.

@@ -19,9 +19,9 @@ the error numbers that restart a system call. The `ESTALE` remains because the k
 A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size could be let through. It is refused on purpose: the only evidence would be the mount's record of the kernel's sizes, and
 [an error in that record](../ambiguous-writes.md) would then make an ordinary append overwrite data, where now it fails.
 
-[Following a file's size](../followed-sizes.md) has made the `EINTR` more common. Each end of another host's write becomes a remembered size, so a hidden or asynchronous write that starts there is refused once
-if the file has grown further. Not following on a host that also writes would bring back [a false end of file](false-end-of-file-at-the-remembered-size.md), which is worse than an error.
-An old size could be forgotten if it were raised under the kernel's inode lock, but no notification takes that lock without also dropping the file's name.
+A host that [follows a file's size](../followed-sizes.md) has a current remembered size, so its hidden callers' appends and writes at the end succeed. An old size is forgotten if the mount
+[raises it under the kernel's inode lock](../followed-sizes.md#raising-under-the-inode-lock). That needs root, and a moment in which this host is not writing the file. Otherwise each end of another host's write
+stays a remembered size, and a hidden or asynchronous write that starts there is refused once.
 
 A hidden caller's `read` that stalls for over 5 s can also give `EINTR`, if as many pages as it fills are written back unchanged meanwhile, from any mapping on the host.
 The mount cannot tell it from [a read into those pages](read-into-a-mapping-loses-the-bytes.md), whose bytes would be lost.

@@ -1,13 +1,13 @@
 # The file position after an append is wrong
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** After another host had appended, the position after an `O_APPEND` write pointed into that host's record. The bytes were in the
 right place.
 
 **Cause.** The kernel adds the count to the remembered size. FUSE's reply to a write has no field for the offset.
 
-**Fix.** None is possible without a change to the kernel, for appends that race. `fuse_direct_write_iter` in `fs/fuse/file.c` runs `res = generic_write_checks(iocb, from);`,
+**Fix.** A host that has the file open for reading too [follows its size](../followed-sizes.md), so the position is right unless appends overlap. No fix is possible without a change to the kernel, for appends that race. `fuse_direct_write_iter` in `fs/fuse/file.c` runs `res = generic_write_checks(iocb, from);`,
 which takes the position from the remembered size, and then `fuse_direct_io(&io, from, &iocb->ki_pos, FUSE_DIO_WRITE)`. No request comes between the two. For each reply
 that function does `pos += nres;`, and it ends with `if (res > 0) *ppos = pos;`. So the reply can only add its count.
 
@@ -15,9 +15,9 @@ that function does `pos += nres;`, and it ends with `if (res > 0) *ppos = pos;`.
 - The write cannot be restarted at the true size: `fuse_dev_do_write` rejects the error numbers that restart a system call (`if (oh.error <= -512 || oh.error > 0)`), and `EINTR` would fail the
   ordinary appends to every shared log.
 - The position cannot be corrected when it is asked for: `fuse_file_llseek` answers `SEEK_CUR` with `generic_file_llseek(file, offset, whence)`, and no request.
-- Raising the remembered size at each of the other hosts' appends still misses an append that overtakes this one. A host that has read the file does so now, since it
-  [follows the size](../followed-sizes.md). If every appender did, each append would wait for all of them, and two hosts that are followed by one make 25 times fewer appends.
+- Raising the remembered size at each of the other hosts' appends still misses an append that overtakes this one. If every appender followed, each append would wait for all of them,
+  and two hosts that are followed by one make 25 times fewer appends.
 
 Put an identifier in each record instead.
 
-**Test.** `test_the_position_after_an_append_is_the_end_of_its_record` in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_the_position_after_an_append_is_the_end_of_its_record` in `testing/regressions/test_stale_kernel_state.py`, whose case with `O_WRONLY` is expected to fail.

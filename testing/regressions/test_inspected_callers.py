@@ -18,6 +18,7 @@ from harness import (
     attempt,
     checked,
     expect,
+    in_process,
     in_thread,
     known_issue,
     libc,
@@ -135,6 +136,49 @@ def test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ri
 def require_flags(flags):
     if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, flags), OSError):
         pytest.skip("the kernel has no RWF_NOAPPEND")
+
+
+def test_a_noappend_write_is_not_appended_because_its_thread_keeps_waking(lab):
+    def write_all():
+        libc.mmap(None, PAGE, mmap.PROT_READ, mmap.MAP_SHARED, ring, IORING_OFF_SQES)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        for number in range(300):
+            here, there = lab.paths(f"file-{number}")
+            descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+            write_file(there, b"theirs", 0)
+            os.fstat(descriptor)
+            signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)
+            write, event = AsyncIo.write(descriptor, b"X", 0, RWF_NOAPPEND), ctypes.create_string_buffer(32)
+            while libc.syscall(write.GET_EVENTS, write.context, c_long(1), c_long(1), event, None) != 1:
+                pass
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            os.close(descriptor)
+            if (found := read_file(there)) not in (b"theirs", b"Xheirs"):
+                return found
+
+    require_flags(RWF_NOAPPEND)
+    lab.up()
+    ring = libc.syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
+    if ring < 0:
+        pytest.skip("io_uring is not allowed")
+    found = in_process(write_all).result(220)
+    expect(found is None, f"a write at offset 0 left {found}")
+
+
+@pytest.mark.parametrize("grown_by", ["another host", "this host"])
+def test_a_hidden_noappend_write_at_a_size_that_the_kernel_has_passed_goes_there_or_fails(lab, grown_by):
+    require_flags(RWF_NOAPPEND)
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    appender = os.open(here, os.O_RDWR | os.O_APPEND)
+    os.truncate(there, 0)
+    os.fstat(appender)
+    write_file(there if grown_by == "another host" else here, b"theirs", 10)
+    outcome = attempt(os.pwritev, appender, [b"X"], 0, RWF_NOAPPEND)
+    found = read_file(there)
+    expected = (b"X" if outcome == 1 else bytes(1)) + bytes(9) + b"theirs"
+    expect(found == expected, f"{outcome!r} left {found}")
 
 
 @known_issue("noappend-write-is-appended")

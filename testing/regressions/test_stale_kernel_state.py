@@ -267,16 +267,13 @@ def test_reading_reaches_new_bytes_after_a_fault(lab, fault):
         expect(read_asynchronously(reader, offset, 1) == b"b", f"a read at {offset} stops short")
 
 
-@pytest.mark.parametrize(
-    "when",
-    ["after a read", pytest.param("at once", marks=known_issue("false-end-of-file-at-the-remembered-size"))],
-)
-@pytest.mark.parametrize("flag", [os.O_APPEND, os.O_DIRECT])
-def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab, flag, when):
-    lab.up()
+@pytest.mark.parametrize("when", ["after a read", "at once"])
+@pytest.mark.parametrize("opened", ["to append", "directly", "empty", "by a hidden caller"])
+def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab, opened, when):
+    lab.up(hidden_callers="hidden" in opened)
     here, there = lab.paths("file")
-    write_file(there, b"a" * PAGE)
-    descriptor = os.open(here, os.O_RDWR | flag)
+    write_file(there, b"" if opened == "empty" else b"a" * PAGE)
+    descriptor = os.open(here, os.O_RDWR | {"to append": os.O_APPEND, "directly": os.O_DIRECT}.get(opened, 0))
     if when == "after a read":
         read_asynchronously(descriptor, 0, PAGE)
     write_file(there, b"b" * PAGE, PAGE)
@@ -284,7 +281,31 @@ def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab,
     expect(found == b"b" * PAGE, f"the second page reads as {summary(found)}")
 
 
-@known_issue("valid-calls-fail-with-no-fault")
+@known_issue("false-end-of-file-at-the-remembered-size")
+def test_reading_on_a_host_that_is_cut_off_does_not_stop_at_the_old_end(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a")
+    reader = os.open(here, os.O_RDONLY)
+    lab.do("cut", "mount-0")
+    write_file(there, b"b", 1)
+    found = attempt(read_asynchronously, reader, 1, 1, seconds=5)
+    expect(found != b"", "the read reports the end of the file")
+
+
+def test_reading_reaches_the_end_of_a_slice_that_another_host_is_writing(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "file"), b"")
+    reader = os.open(lab.path(0, "file"), os.O_RDONLY)
+    writers = [os.open(lab.path(host, "file"), os.O_WRONLY) for host in (1, 2)]
+    for number in range(
+        1, 21
+    ):  # Taking turns makes the file shared, and these are buffered under range leases.
+        os.pwrite(writers[number % 2], b"w" * 4 * MIB, number * 4 * MIB)
+        found = read_asynchronously(reader, (number + 1) * 4 * MIB - 1, 2)
+        expect(found == b"w", f"the last byte of write {number} reads as {found}")
+
+
 @pytest.mark.parametrize("caller", ["hidden", "asynchronous"])
 def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller):
     def write(descriptor, data, offset):
@@ -298,6 +319,28 @@ def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller)
     assert [os.pread(descriptor, 6, 0) for descriptor in descriptors] == [b"header"] * 3
     outcomes = [attempt(write, descriptors[host], b"x" * 1000, 6 + 1000 * host) for host in (0, 2, 1)]
     expect(outcomes == [1000] * 3, f"the writes give {outcomes}")
+
+
+@pytest.mark.parametrize("call", ["pwritev2", "io_submit"])
+def test_hidden_callers_that_follow_a_log_lose_none_of_their_flagged_appends(lab, call):
+    def append(host):
+        descriptor = os.open(lab.path(host, "log"), os.O_RDWR)
+        for number in range(150):
+            record = b"%d %05d\n" % (host, number)
+            if call == "pwritev2":
+                os.pwritev(descriptor, [record], 0, os.RWF_APPEND)  # Python repeats it after EINTR.
+            else:
+                while (outcome := attempt(AsyncIo.write(descriptor, record, 0, os.RWF_APPEND).wait)) != 8:
+                    assert isinstance(outcome, InterruptedError), outcome
+            time.sleep(random.random() / 100)
+
+    lab.up(mounts=3, hidden_callers=True)
+    write_file(lab.path(0, "log"), b"")
+    for appender in [in_thread(append, host) for host in range(3)]:
+        appender.result(200)
+    records = sorted(read_file(lab.path(0, "log")).splitlines())
+    expected = [b"%d %05d" % (host, number) for host in range(3) for number in range(150)]
+    expect(records == expected, f"{len(set(expected) - set(records))} records are missing")
 
 
 def test_a_file_can_be_extended_while_another_host_keeps_sending_it(lab):
@@ -651,10 +694,12 @@ def test_two_hosts_cannot_both_lock_a_directory(lab):
     expect(outcomes != [None, None], "both hosts hold LOCK_EX")
 
 
-@known_issue("wrong-position-after-an-append")
-def test_the_position_after_an_append_is_the_end_of_its_record(lab):
+@pytest.mark.parametrize(
+    "access", [os.O_RDWR, pytest.param(os.O_WRONLY, marks=known_issue("wrong-position-after-an-append"))]
+)
+def test_the_position_after_an_append_is_the_end_of_its_record(lab, access):
     lab.up()
-    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
+    ours, theirs = (os.open(path, access | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
     os.write(theirs, b"theirs")
     os.fsync(theirs)
     os.write(ours, b"ours")
@@ -662,13 +707,22 @@ def test_the_position_after_an_append_is_the_end_of_its_record(lab):
     expect(position == 10, f"the position is {position}, and the record ends at 10")
 
 
-@known_issue("valid-calls-fail-with-no-fault")
-@pytest.mark.parametrize("call", ["pwrite", "ftruncate", "noappend"])
-def test_a_hidden_callers_valid_call_succeeds(lab, call):
+@pytest.mark.parametrize(
+    "call, access",
+    [
+        ("pwrite", os.O_RDWR),
+        ("ftruncate", os.O_RDWR),
+        *(
+            pytest.param(*case, marks=known_issue("valid-calls-fail-with-no-fault"))
+            for case in [("pwrite", os.O_WRONLY), ("ftruncate", os.O_WRONLY), ("noappend", os.O_RDWR)]
+        ),
+    ],
+)
+def test_a_hidden_callers_valid_call_succeeds(lab, call, access):
     lab.up(hidden_callers=True)
     here, there = lab.paths("file")
     write_file(there, b"a" * 100)
-    descriptor = os.open(here, os.O_RDWR | (os.O_APPEND if call == "noappend" else 0))
+    descriptor = os.open(here, access | (os.O_APPEND if call == "noappend" else 0))
     write_file(there, b"b" * 200, 0)
     # Python's own calls would hide an EINTR by trying again.
     calls = {
@@ -782,14 +836,25 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
         expect(sum(wins) == 1, f"the hosts' renames of {name} succeed: {wins}")
 
 
-@pytest.mark.parametrize(
-    "offset, length",
-    [
-        pytest.param(5000, 100, marks=known_issue("sendfile-gives-zeros-past-the-end")),
-        (5000, 20_000),
-        (100_000, 100),
-    ],
-)
+@known_issue("sendfile-gives-zeros-past-the-end")
+def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"a" * 5000)
+    os.truncate(there, MIB)
+    ours = os.open(here, os.O_RDWR)
+    os.truncate(there, 5000)
+    os.pwrite(ours, b"b", 1)
+    lab.each("pause", *lab.servers())
+    sending = in_thread(sent, ours, 5000, 100).settle()
+    assert not sending.has_ended(0.5)
+    assert attempt(os.pwrite, ours, b"b", 1) == 1
+    lab.each("resume", *lab.servers())
+    found = sending.result()
+    expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
+
+
+@pytest.mark.parametrize("offset, length", [(5000, 100), (5000, 20_000), (100_000, 100)])
 def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened(lab, offset, length):
     lab.up(hidden_callers=True)
     here, there = lab.paths("file")

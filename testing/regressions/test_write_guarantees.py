@@ -69,14 +69,53 @@ def test_a_logs_other_writers_see_neither_an_error_nor_a_loss_when_one_dies(lab,
     expect(synced is None and found == b"firstsecond", f"fsync gives {synced}, and the log has {found}")
 
 
-@known_issue("healthy-host-hears-of-another-hosts-loss")
-def test_only_the_host_that_failed_sees_an_error(lab):
+@pytest.mark.parametrize(
+    "opened",
+    [
+        "as the creator",
+        "before the write",
+        "after the write",
+        "before an upgrade",
+        pytest.param("only to read", marks=known_issue("healthy-host-hears-of-another-hosts-loss")),
+    ],
+)
+def test_only_the_host_that_failed_sees_an_error(lab, opened):
     lab.up()
     here, there = lab.paths("checkpoint")
-    lost, healthy = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in (here, there))
-    os.write(lost, b"lost")
+    flags = os.O_CREAT | (os.O_RDONLY if opened == "only to read" else os.O_WRONLY)
+    if opened == "as the creator":
+        healthy = os.open(there, flags)
+    dying = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.write(dying, b"old")
+    if opened not in ("as the creator", "after the write"):
+        healthy = os.open(there, flags)
+    if opened == "before an upgrade":
+        lab.catena("remount", lab.path(1))
+    os.pwrite(dying, b"new", 0)
+    if opened == "after the write":
+        healthy = os.open(there, flags)
+    os.pwrite(dying, b"N", 0)
     lab.crash("mount-0")
-    synced = attempt(os.fsync, healthy)
+    synced, found = attempt(os.fsync, healthy), read_file(there)
+    expect(synced is None and found == b"New", f"fsync gives {synced}, and the file has {found}")
+
+
+@pytest.mark.parametrize("call", ["overwrite", "slice"])
+def test_a_host_that_dies_in_a_write_leaves_no_error_for_another_that_reads_and_writes(lab, call):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    healthy = os.open(there, os.O_RDWR)
+    dying = os.open(here, os.O_WRONLY)
+    if call == "slice":
+        take_turns([healthy, dying])
+    length, offset = (CHUNK, CHUNK) if call == "slice" else (1, 0)
+    lab.each("pause", *lab.servers())
+    writing = in_thread(os.pwrite, dying, b"n" * length, offset).settle()
+    assert not writing.has_ended(0.3)
+    lab.crash("mount-0")
+    lab.each("resume", *lab.servers())
+    synced = attempt(os.fsync, healthy, seconds=60)
     expect(synced is None, f"fsync gives {synced}")
 
 

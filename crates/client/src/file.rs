@@ -242,8 +242,13 @@ impl Core {
             .inspect_err(|_| inode.state.lock().record_closed(options))?;
         let file = self.handles.get(handle)?;
         *file.known_loss.lock() = Some(known_loss);
-        if options.write && options.append {
-            let outcome = self.become_appender(&file, &mut inode.state.lock());
+        if options.write {
+            let mut state = inode.state.lock();
+            let mut outcome = inode.become_writer(&mut state);
+            if options.append {
+                outcome = outcome.and_then(|()| self.become_appender(&file, &mut state));
+            }
+            drop(state);
             outcome.inspect_err(|_| self.abandon_open(&file))?;
         }
         Ok(handle)
@@ -286,9 +291,14 @@ impl Core {
 
     fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
         let state = &mut file.lock_in_valid_session()?;
+        if state.writable_opens == 1 {
+            state.writer_reports.record_closed();
+            self.inodes.watch(&file.inode, state);
+        }
         self.committing(&file.inode, state, move |core, inode, state| {
             core.sync_to_close(inode, state, closing)
         })?;
+        file.inode.withdraw_as_writer(state);
         file.check_safe(state)
     }
 

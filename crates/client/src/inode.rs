@@ -28,7 +28,7 @@ use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
 use crate::recovery::InodeRecords;
 use crate::session::Session;
-use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks};
+use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks, WriterReports};
 use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -143,6 +143,7 @@ pub(crate) struct State {
     pub opens: u32,
     pub writable_opens: u32,
     pub appenders: Appenders,
+    pub writer_reports: WriterReports,
     pub locks: HeldLocks,
     pub long_appends: crate::write::LongAppends,
     pub errors: FileErrors,
@@ -226,6 +227,7 @@ impl State {
             opens: 0,
             writable_opens: 0,
             appenders: Appenders::default(),
+            writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
             long_appends: Default::default(),
             errors: FileErrors::default(),
@@ -311,6 +313,8 @@ impl State {
             || !self.write_backs.is_empty()
             || (self.unlinked && self.held)
             || self.appenders.must_withdraw()
+            || self.must_withdraw_as_writer()
+            || (self.writable_opens > 0 && self.writer_reports.is_closed())
     }
 
     pub fn lacks(&self, name: &[u8]) -> bool {
@@ -426,8 +430,18 @@ impl State {
 
     /// A release that gives up nothing. The caller sets the flags that it needs.
     pub fn release(&self, inode: InodeId) -> Release {
-        let (serial, follows) = (self.serial, self.following.handles > 0);
-        Release { inode, serial, names: false, mode: false, forget: false, abandon: false, follows }
+        let (serial, follows, writer_report) =
+            (self.serial, self.following.handles > 0, self.writer_report());
+        Release {
+            inode,
+            serial,
+            names: false,
+            mode: false,
+            forget: false,
+            abandon: false,
+            follows,
+            writer_report,
+        }
     }
 
     /// The release of a write mode under which a write may still land. It makes meta fence the file.
@@ -458,6 +472,7 @@ impl State {
             locked: self.locks.holds_any(),
             is_appender: self.appenders.is_claimed(),
             follows: self.following.handles > 0,
+            writer_report: self.writer_report(),
         })
     }
 }

@@ -248,6 +248,7 @@ impl Core {
         let mut state = inode.state.lock();
         state.following.record_expiry();
         state.appenders.record_hold_ended();
+        state.writer_reports.record_hold_ended();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
             state.end_mode();
@@ -278,6 +279,7 @@ impl Core {
         state.end_mode();
         state.held = false;
         state.appenders.record_hold_ended();
+        state.writer_reports.record_hold_ended();
         state.following.record_expiry();
         state.save_all();
         inode.changed.notify_all();

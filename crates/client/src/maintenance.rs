@@ -21,6 +21,8 @@ enum Task {
     LeaveSharing,
     Forget,
     WithdrawAsAppender,
+    WithdrawAsWriter,
+    BecomeWriter,
 }
 
 impl Core {
@@ -73,6 +75,11 @@ impl Core {
             Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).ok(),
             Some(Task::Forget) => Some(self.inodes.forget(inode, &mut state)),
             Some(Task::WithdrawAsAppender) => self.withdraw_as_appender(inode, &mut state).ok().and(None),
+            Some(Task::WithdrawAsWriter) => {
+                inode.withdraw_as_writer(&mut state);
+                None
+            }
+            Some(Task::BecomeWriter) => inode.become_writer(&mut state).ok().and(None),
             None => None,
         };
         state.has_task = false;
@@ -102,6 +109,10 @@ fn due_task(state: &State, now: Moment) -> Option<Task> {
     }
     if state.appenders.must_withdraw() {
         return Some(Task::WithdrawAsAppender);
+    } else if state.must_withdraw_as_writer() {
+        return Some(Task::WithdrawAsWriter);
+    } else if state.has_outlived_close(now) {
+        return Some(Task::BecomeWriter);
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),

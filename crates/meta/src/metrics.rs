@@ -81,6 +81,7 @@ impl Metrics {
             | FinishWrite { .. }
             | Sync { .. }
             | SetAppender { .. }
+            | SetWriter { .. }
             | ResumeWriting { .. } => 2,
             Append { .. }
             | OrderAppend { .. }

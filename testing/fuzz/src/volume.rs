@@ -550,8 +550,16 @@ impl Rig<'_> {
         for notice in std::mem::take(&mut self.peer(client).notices) {
             let (releases, answer) = match notice {
                 Notice::Recall(Recall { inode, serial, names, mode, unlinked: forget }) => {
-                    let release =
-                        Release { inode, serial, names, mode, forget, abandon: false, follows: false };
+                    let release = Release {
+                        inode,
+                        serial,
+                        names,
+                        mode,
+                        forget,
+                        abandon: false,
+                        follows: false,
+                        writer_report: 0,
+                    };
                     (vec![release], Operation::Release)
                 }
                 Notice::QuerySize { inode, serial: query } => {

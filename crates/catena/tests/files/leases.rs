@@ -69,7 +69,7 @@ fn append_early(file: &File, bytes: &[u8]) -> catena_client::Result<()> {
 }
 
 /// Runs `then` on the handle of a shared file of `CHUNK + 1` bytes, whose latest append has returned and will be lost.
-fn after_a_lost_append(then: impl FnOnce(&Cluster, &File)) {
+fn after_a_lost_append(then: impl FnOnce(&Cluster, &File) + Send) {
     let cluster = Cluster::up();
     let [appender, first, second] = cluster.clients().map(|client| File::open(&client, "log"));
     appender.write(0, &pattern(1, CHUNK + 1));
@@ -81,8 +81,15 @@ fn after_a_lost_append(then: impl FnOnce(&Cluster, &File)) {
     let overwrite = |file: &File| file.write(0, b"taking turns");
     [&first, &second].into_iter().cycle().take(8).for_each(overwrite);
     while_watching(vec![Box::new(|| overwrite(&first)), Box::new(|| overwrite(&second))], || {
+        // Beside other writers, an append returns early only if the drives are late.
+        cluster.fail_together(&cluster.plan().nodes(catena_lab::Kind::Storage), true).unwrap();
         append_early(&appender, b"has no chunk to go in").unwrap();
-        then(&cluster, &appender);
+        std::thread::scope(|scope| {
+            scope.spawn(|| then(&cluster, &appender));
+            // Too short a time could only make this pass.
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            cluster.end_faults().unwrap();
+        });
     });
 }
 

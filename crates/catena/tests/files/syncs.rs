@@ -126,7 +126,8 @@ fn every_descriptor_that_is_open_reports_a_dead_hosts_writes_once() {
     let [writer, first, second, later] = cluster.clients();
     store(&first, "checkpoint", b"header");
     let open = [&first, &first, &second].map(|client| File::open(client, "checkpoint"));
-    File::open(&writer, "checkpoint").write(6, b" and lost");
+    // Beside these descriptors only a slice is buffered.
+    File::open(&writer, "checkpoint").write(CHUNK, &pattern(1, 3 * MIB));
     drop(writer);
 
     // These hosts then have leases, under which they sync and open without asking meta.

@@ -8,7 +8,7 @@ use catena_lab::{Confinement, Kind, Lab};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::stale_size::{AIO_WRITE, flagged_append, open_direct, with_flags};
+use crate::stale_size::{AIO_WRITE, flagged_append, open_to_write, with_flags};
 use crate::{MIB, lab_with, lacks, open};
 
 const REFUSED: i64 = -(libc::EINTR as i64);
@@ -27,7 +27,7 @@ fn when_hidden(check: impl Fn(&Lab, &Path, &Path)) {
 #[test]
 fn flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once() {
     when_hidden(|lab, here, there| {
-        let (near, far) = (open(here), open(there));
+        let (near, far) = (open_to_write(here, 0), open_to_write(there, 0));
         assert_eq!(flagged_append(&far, b"first,"), 6);
         assert_eq!([flagged_append(&near, b"second,"), flagged_append(&near, b"second,")], [REFUSED, 7]);
         let record = |host, index| format!("{host}-{index},");
@@ -53,7 +53,7 @@ fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
     when_hidden(|_, here, there| {
         for (has_allocated, theirs) in [(false, &[7; 8192][..]), (true, &[7; 8192]), (false, b"ab")] {
             fs::write(here, "short").unwrap();
-            let file = open_direct(here);
+            let file = open_to_write(here, libc::O_DIRECT);
             if has_allocated {
                 rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 5).unwrap();
             }
@@ -78,7 +78,8 @@ fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
 fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
     when_hidden(|_, here, there| {
         fs::write(here, "").unwrap();
-        let (near, theirs, mut ours) = (open_direct(here), vec![1; 18 * MIB], vec![2; 17 * MIB]);
+        let (near, theirs, mut ours) =
+            (open_to_write(here, libc::O_DIRECT), vec![1; 18 * MIB], vec![2; 17 * MIB]);
         fs::write(there, &theirs).unwrap();
         let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
         assert!(fs::read(there).unwrap() == theirs);
@@ -98,7 +99,7 @@ fn a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk(
     when_hidden(|_, here, there| {
         for (change, is_asynchronous) in changes.iter().flat_map(|change| [(change, false), (change, true)]) {
             fs::write(here, "head").unwrap();
-            let (near, mut record) = (open_direct(here), *b"rec");
+            let (near, mut record) = (open_to_write(here, libc::O_DIRECT), *b"rec");
             change(&open(there));
             let before = fs::read(there).unwrap();
             let mut append = || match is_asynchronous {
@@ -127,7 +128,7 @@ fn a_plain_write_at_the_old_end_of_a_file_that_has_shrunk_is_refused_once_and_st
 fn a_refused_long_append_leaves_no_part_past_the_end() {
     when_hidden(|_, here, there| {
         fs::write(here, "").unwrap();
-        let (near, mut ours) = (open_direct(here), vec![2; 17 * MIB]);
+        let (near, mut ours) = (open_to_write(here, libc::O_DIRECT), vec![2; 17 * MIB]);
         fs::write(there, "theirs").unwrap();
         let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
         assert_eq!((outcome, fs::metadata(there).unwrap().len()), (REFUSED, 6));
@@ -145,7 +146,7 @@ fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
         assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
     };
     when_hidden(|_, here, there| {
-        let ranks = [open(here), open(there)];
+        let ranks = [open_to_write(here, 0), open_to_write(there, 0)];
         for value in [1, 2] {
             for step in 0..4 {
                 write(&ranks[1], value, 10 * MIB + step * 1000);
@@ -154,7 +155,7 @@ fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
         }
         let mut found = [0; 4000];
         for offset in [0, 10 * MIB as u64] {
-            ranks[0].read_exact_at(&mut found, offset).unwrap();
+            File::open(here).unwrap().read_exact_at(&mut found, offset).unwrap();
             assert_eq!(found, [2; 4000]);
         }
         ranks.iter().for_each(|rank| rustix::fs::ftruncate(rank, 20 * MIB as u64).unwrap());
@@ -180,7 +181,7 @@ fn a_32_bit_append_overwrites_nothing() {
         return;
     }
     let (_lab, here, there) = crate::lab();
-    let near = open(&here);
+    let near = open_to_write(&here, 0);
     fs::write(&there, "theirs ").unwrap();
     // SAFETY: the new page holds one 32-bit `iovec` and the four bytes that it names, which the kernel only reads.
     // `rbx` and `rbp` are restored, and the other registers that the call may change are declared.

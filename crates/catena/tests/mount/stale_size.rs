@@ -21,6 +21,11 @@ pub fn open_direct(path: &Path) -> File {
     OpenOptions::new().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
 }
 
+/// The descriptor cannot read, so its host does not follow the size, and the kernel keeps an old one.
+pub fn open_to_write(path: &Path, flags: i32) -> File {
+    OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path).unwrap()
+}
+
 fn sees_callers(lab: &Lab) -> bool {
     lab.plan().confine_mounts == Confinement::None
 }
@@ -75,21 +80,25 @@ fn through(ring: &mut IoUring, operation: squeue::Entry) -> i32 {
 #[test]
 fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
     let (_lab, here, there) = lab();
-    let mut appender = OpenOptions::new().read(true).append(true).create(true).open(&here).unwrap();
+    let mut appender = open_to_write(&here, libc::O_APPEND);
     open(&there).write_all_at(b"theirs ", 0).unwrap();
     let mut bytes = [0; 20];
     assert_eq!(open_direct(&there).read_at(&mut bytes, 0).unwrap(), 7);
     appender.write_all(b"ours").unwrap();
     assert_eq!(appender.stream_position().unwrap(), 4);
-    assert_eq!(appender.read_at(&mut bytes, 0).unwrap(), 11);
-    assert_eq!(&bytes[..11], b"theirs ours");
     assert_eq!(appender.seek(SeekFrom::End(0)).unwrap(), 11);
+    let mut follower = OpenOptions::new().read(true).append(true).open(&here).unwrap();
+    open(&there).write_all_at(b" and", 11).unwrap();
+    follower.write_all(b" more").unwrap();
+    assert_eq!(follower.stream_position().unwrap(), 20);
+    assert_eq!(follower.read_at(&mut bytes, 0).unwrap(), 20);
+    assert_eq!(&bytes, b"theirs ours and more");
 }
 
 #[test]
 fn an_append_asked_of_one_call_goes_to_the_true_end() {
     let (lab, here, there) = lab();
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open_to_write(&there, 0));
     let append =
         |file, bytes: &[u8]| assert_eq!(retried(&lab, || flagged_append(file, bytes)), bytes.len() as i64);
     near.write_all_at(b"1", 0).unwrap();
@@ -114,9 +123,12 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
     let (lab, here, there) = lab();
     let has_rings =
         !lacks(IoUring::new(8).is_ok() && kernel_is_at_least(6, 10), "io_uring of Linux 6.10, in part");
-    for (is_direct, by_ring) in [(false, false), (true, false), (false, has_rings), (true, has_rings)] {
+    let ways = [(false, false), (true, false), (false, has_rings), (true, has_rings)];
+    for ((is_direct, by_ring), may_read) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
         fs::write(&here, "").unwrap();
-        let (near, far) = (if is_direct { open_direct(&here) } else { open(&here) }, open(&there));
+        let flags = if is_direct { libc::O_DIRECT } else { 0 };
+        let near = OpenOptions::new().read(may_read).write(true).custom_flags(flags).open(&here).unwrap();
+        let far = open(&there);
         let mut ring = by_ring.then(|| IoUring::new(8).unwrap());
         let mut write = |bytes: &'static [u8], offset, flags| {
             retried(&lab, || match &mut ring {
@@ -159,7 +171,7 @@ fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
         return;
     }
     let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open(&there));
     let mut write = |bytes, offset, flags| without_trace(&mut ring, ring_write(&near, bytes, offset, flags));
     // Slices of one file.
     far.write_all_at(b"33", 4).unwrap();
@@ -182,7 +194,7 @@ fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it
         return;
     }
     let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open(&there));
     near.write_all_at(b"11", 0).unwrap();
     far.write_all_at(b"22", 2).unwrap();
     near.metadata().unwrap();
@@ -199,9 +211,9 @@ fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it
 #[test]
 fn an_append_asked_of_one_call_ignores_the_size_of_either_node() {
     let (lab, here, there) = lab();
-    let older = open(&here);
+    let older = open_to_write(&here, 0);
     fs::set_permissions(&there, fs::Permissions::from_mode(0o660)).unwrap();
-    let newer = open(&here);
+    let newer = open_to_write(&here, 0);
     newer.write_all_at(b"1", 0).unwrap();
     for (file, record) in [(&older, b"22"), (&newer, b"33"), (&older, b"44")] {
         assert_eq!(retried(&lab, || flagged_append(file, record)), 2);
@@ -269,7 +281,7 @@ fn an_asynchronous_read_sees_growth_after_a_stat() {
 fn a_failed_asynchronous_write_does_not_truncate_to_it() {
     let (_lab, here, there) = lab();
     fs::write(&here, "short").unwrap();
-    let file = open_direct(&here);
+    let file = open_to_write(&here, libc::O_DIRECT);
     fs::write(&there, [7; 8192]).unwrap();
     assert_eq!(asynchronously(AIO_WRITE, &file, std::ptr::null_mut(), 4096, 4096), -i64::from(libc::EFAULT));
     assert_eq!(fs::read(&there).unwrap(), [7; 8192]);
@@ -285,7 +297,7 @@ fn nor_does_one_that_came_through_a_ring() {
     }
     let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
     fs::write(&here, "short").unwrap();
-    let file = open_direct(&here);
+    let file = open_to_write(&here, libc::O_DIRECT);
     let descriptor = types::Fd(file.as_raw_fd());
     let bad_write = opcode::Write::new(descriptor, std::ptr::null(), 4096).offset(4096).build();
     for has_allocated in [false, true] {
@@ -310,7 +322,7 @@ fn nor_does_one_that_came_through_a_ring() {
 #[test]
 fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
     let (lab, here, there) = lab();
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open(&there));
     near.set_len(100).unwrap();
     assert_eq!(near.metadata().unwrap().len(), 100);
     far.set_len(200).unwrap();
@@ -330,7 +342,7 @@ fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
 #[test]
 fn a_stat_overtaken_by_this_hosts_fallocate_does_not_give_the_size_last_seen() {
     let (lab, here, there) = lab();
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open(&there));
     near.set_len(100).unwrap();
     far.set_len(200).unwrap();
     let meta = lab.plan().nodes(catena_lab::Kind::Meta)[0];

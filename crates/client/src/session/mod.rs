@@ -380,6 +380,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitFence { .. }
             | Sync { .. }
             | SetAppender { .. }
+            | SetWriter { .. }
             | ResumeWriting { .. }
             | FollowSize { .. }
             | AnnounceSize { .. }

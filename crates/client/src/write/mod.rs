@@ -31,6 +31,7 @@ mod shared;
 mod stalls;
 mod streams;
 mod striping;
+mod writers;
 mod zero_copy;
 
 use std::ops::Range;
@@ -52,6 +53,7 @@ pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
 pub(crate) use shared::in_parallel;
 pub(crate) use streams::Streams;
+pub(crate) use writers::WriterReports;
 pub use zero_copy::ZeroCopyBuffer;
 
 use self::ranges::LeaseRequests;
@@ -274,6 +276,9 @@ impl Core {
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
         file.inode.await_write_backs(state)?;
+        if state.writer_reports.is_closed() {
+            file.inode.become_writer(state)?;
+        }
         let progress = Progress::default();
         let mut write = Write {
             file,

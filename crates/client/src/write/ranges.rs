@@ -183,7 +183,8 @@ impl Core {
             return Ok(None);
         };
         state.mark_unsynced()?;
-        write.write_options.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
+        let may_return = length == write.bytes.len() && !state.must_announce(range.end);
+        write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);

@@ -194,8 +194,13 @@ impl Volume {
                 Ok(Reply::InodeInfo(info)),
             ) => self.gate_of_info(info),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
-            (Operation::ResumeWriting { inode, .. }, Ok(_)) => self.journal.gate_of_inode(*inode),
-            (Operation::RequestQuota { .. }, Ok(_)) => Gate::default(),
+            (
+                Operation::ResumeWriting { inode, .. } | Operation::SetWriter { inode, is_writer: true, .. },
+                Ok(_),
+            ) => self.journal.gate_of_inode(*inode),
+            (Operation::RequestQuota { .. } | Operation::SetWriter { is_writer: false, .. }, Ok(_)) => {
+                Gate::default()
+            }
             (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => {
                 self.backlogs.gate_of_order(*inode)
             }
@@ -324,6 +329,9 @@ impl Volume {
             }
             Operation::SetAppender { inode, is_appender } => {
                 return self.set_appender(waiter, *inode, *is_appender).map(|()| Reply::Done);
+            }
+            &Operation::SetWriter { inode, is_writer, report } => {
+                return self.set_writer(client, inode, is_writer, report).map(|()| Reply::Done);
             }
             Operation::CheckReadersWait { inode } => {
                 return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });

@@ -57,8 +57,11 @@ struct Round {
 impl Volume {
     /// Whether `client` must announce its changes to the size.
     pub(super) fn is_followed(&self, inode: InodeId, client: ClientId) -> bool {
-        self.may_have_unknown_followers(inode)
-            || self.followers.get(&inode).is_some_and(|it| it.clients.keys().any(|&other| other != client))
+        self.may_have_unknown_followers(inode) || self.has_other_follower(inode, client)
+    }
+
+    pub(super) fn has_other_follower(&self, inode: InodeId, client: ClientId) -> bool {
+        self.followers.get(&inode).is_some_and(|it| it.clients.keys().any(|&other| other != client))
     }
 
     fn may_have_unknown_followers(&self, inode: InodeId) -> bool {

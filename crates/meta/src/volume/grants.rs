@@ -319,6 +319,7 @@ impl Volume {
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
         let is_for_sharing = has_other_writers
             || self.has_other_appender(inode, client)
+            || (want == Want::WriteSlice && self.has_other_writer(inode, client))
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
         if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing {

@@ -24,6 +24,8 @@ pub enum Right {
     Owned,
     /// The client has a descriptor that appends. This is never recalled.
     Appender,
+    /// The client has the file open for writing. This is never recalled.
+    Writer,
 }
 
 impl Right {
@@ -64,6 +66,9 @@ pub struct Hold {
     pub is_appender: bool,
     /// The sequence number of the call that last set `is_appender`.
     pub appender_call: u64,
+    pub is_writer: bool,
+    /// The number of the report that last set `is_writer`.
+    pub writer_report: u64,
     /// This leader has made the client the owner, and has allowed it no buffered write yet.
     pub is_new_owner: bool,
 }
@@ -84,6 +89,7 @@ impl Hold {
             self.names.held.then_some(Right::Names),
             Right::of(self.mode),
             self.is_appender.then_some(Right::Appender),
+            self.is_writer.then_some(Right::Writer),
         ]
     }
 }
@@ -127,11 +133,12 @@ impl Volume {
     }
 
     pub(super) fn release(&mut self, client: ClientId, release: Release) {
-        let Release { inode, serial, names, mode, forget, abandon, follows } = release;
+        let Release { inode, serial, names, mode, forget, abandon, follows, writer_report } = release;
         let Some(&hold) = self.leases.get(inode, client) else { return };
         if follows {
             self.add_follower(inode, client);
         }
+        self.record_writer(client, inode, true, writer_report);
         if (names || forget) && hold.names.granted <= serial {
             self.edit_hold(inode, client, |hold| hold.names = Names::default());
         }
@@ -260,7 +267,7 @@ impl Volume {
             Right::Cached => !self.tree.is_being_written(inode),
             Right::SharedRead => !self.tree.is_directory(inode),
             Right::Names => true,
-            Right::SharedWrite | Right::Owned | Right::Appender => false,
+            Right::SharedWrite | Right::Owned | Right::Appender | Right::Writer => false,
         }
     }
 }

@@ -70,7 +70,10 @@ impl Volume {
         self.check_shared_writer(client, inode, epoch)?;
         let layout = &self.tree.inodes[&inode].layout;
         let first_hole = needed.clone().find(|&index| layout.place(index).is_none());
-        let Some(start) = first_hole.filter(|_| !self.has_other_appender(inode, client)) else {
+        // A write that extends a followed file is published before it returns, so a lease would only risk an error.
+        let is_announced = needed.end > self.tree.end_index(inode) && self.has_other_follower(inode, client);
+        let Some(start) = first_hole.filter(|_| !is_announced && !self.has_other_appender(inode, client))
+        else {
             return Ok(0..0);
         };
         if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {

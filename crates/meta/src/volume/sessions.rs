@@ -473,7 +473,7 @@ impl Volume {
                 hold.mode_granted = claim.serial;
             }
         });
-        self.reclaim_appender(client, claim.inode, claim.is_appender);
+        self.reclaim_descriptors(client, claim);
         if self
             .leases
             .get(claim.inode, client)

@@ -5,7 +5,8 @@
 //! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
 //!
 //! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
-//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others.
+//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. The same holds
+//! while any client has the file open for writing, except for the writes under range leases, which checkpoints need.
 //!
 //! An owner says what it may leave [`Unsynced`] in a `ResumeWriting`. Each commit takes that back. So an owner leaves no
 //! error if it dies with no write that has returned and is not durable.
@@ -14,7 +15,7 @@
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
 
 use catena_types::{ClientId, Epoch, Feature, InodeId};
-use catena_wire::meta::{Error, LeaseMode, Serial, Unsynced};
+use catena_wire::meta::{Claim, Error, LeaseMode, Serial, Unsynced};
 
 use super::access::is_guest;
 use super::leases::Right;
@@ -78,12 +79,45 @@ impl Volume {
         Ok(())
     }
 
-    /// The owner may have been allowed to buffer while this appender had expired, or before a new leader knew of it. A
-    /// guest cannot be one.
-    pub(super) fn reclaim_appender(&mut self, client: ClientId, inode: InodeId, is_appender: bool) {
-        let is_appender = is_appender && !is_guest(client);
-        self.edit_hold(inode, client, |hold| hold.is_appender = is_appender);
-        if let Some(owner) = self.leases.owner(inode).filter(|&owner| is_appender && owner != client)
+    /// For a client that has opened the file for writing, or closed it. An `open` waits for the writes that would be lost
+    /// with another client.
+    pub(super) fn set_writer(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        is_writer: bool,
+        report: u64,
+    ) -> Attempt {
+        self.record_writer(client, inode, is_writer, report);
+        if !self.leases.get(inode, client).is_some_and(|hold| hold.is_writer) {
+            return Ok(());
+        }
+        if self.leases.owner(inode).is_some_and(|it| it != client && self.may_have_unsynced_writes(inode, it))
+        {
+            self.recall(inode, &[Right::Owned], None)?;
+        }
+        self.end_early_appends_of_others(inode, client)
+    }
+
+    /// A guest cannot be a writer.
+    pub(super) fn record_writer(&mut self, client: ClientId, inode: InodeId, is_writer: bool, report: u64) {
+        if !is_guest(client) && self.leases.get(inode, client).is_some_and(|hold| hold.writer_report < report)
+        {
+            self.edit_hold(inode, client, |hold| (hold.is_writer, hold.writer_report) = (is_writer, report));
+        }
+    }
+
+    /// The owner may have been allowed to buffer while this client had expired, or before a new leader knew of it. A guest
+    /// cannot be an appender.
+    pub(super) fn reclaim_descriptors(&mut self, client: ClientId, claim: Claim) {
+        let (inode, is_appender) = (claim.inode, claim.is_appender && !is_guest(client));
+        self.edit_hold(inode, client, |hold| {
+            hold.is_appender = is_appender;
+            // Without a report, that was a predecessor's.
+            hold.is_writer &= hold.writer_report > 0;
+        });
+        self.record_writer(client, inode, true, claim.writer_report);
+        if let Some(owner) = self.leases.owner(inode).filter(|&owner| self.has_other_writer(inode, owner))
             && self.may_have_unsynced_writes(inode, owner)
             && !self.tree.is_expired(owner)
         {
@@ -96,6 +130,12 @@ impl Volume {
         self.leases.holders_of(inode, Right::Appender).any(|appender| appender != client)
     }
 
+    /// Whether the client may buffer writes only under a range lease, if at all.
+    pub(super) fn has_other_writer(&self, inode: InodeId, client: ClientId) -> bool {
+        self.has_other_appender(inode, client)
+            || self.leases.holders_of(inode, Right::Writer).any(|it| it != client)
+    }
+
     /// Returns whether the owner may buffer.
     pub(super) fn resume_writing(
         &mut self,
@@ -106,7 +146,7 @@ impl Volume {
     ) -> Result<bool, Error> {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
-        } else if self.has_other_appender(inode, client) {
+        } else if self.has_other_writer(inode, client) {
             return Ok(false);
         }
         let unsynced = unsynced.max(self.unsynced_of(inode, client));
@@ -118,7 +158,7 @@ impl Volume {
     /// Stores what the owner expects to buffer, which saves its `ResumeWriting` a commit. Only a later leader must assume
     /// that the owner has begun to: the grant may never reach it, or it may never write.
     pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
-        let expected = if self.has_other_appender(inode, owner) { Unsynced::Nothing } else { expected };
+        let expected = if self.has_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
         self.record_unsynced(inode, owner, expected);
         let will_ask = self.knows_sync_states(owner);
         self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);

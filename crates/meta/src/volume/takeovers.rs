@@ -46,7 +46,12 @@ impl Volume {
         self.sessions.replaced.insert(predecessor);
         let Some(session) = self.sessions.get(&predecessor) else { return };
         for inode in session.held.clone() {
-            self.edit_hold(inode, successor, |_| ());
+            // The same descriptors are open, so other clients must not begin to buffer before the claims come.
+            let old = self.leases.get(inode, predecessor).copied().unwrap_or_default();
+            self.edit_hold(inode, successor, |hold| {
+                hold.is_appender |= old.is_appender;
+                hold.is_writer |= old.is_writer;
+            });
             self.move_following(inode, predecessor, successor);
         }
         self.move_locks(predecessor, successor);

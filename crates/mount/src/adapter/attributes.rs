@@ -8,6 +8,7 @@ use rustix::io::{Errno, Result};
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn, StatfsOut, XattrSize, set};
+use crate::fuse::own_calls::LOCK_XATTR;
 
 /// Programs size their buffers by this. Larger saves calls on streams, but Python reads a whole buffer
 /// for each small record.
@@ -152,7 +153,11 @@ impl Adapter {
         self.client.setxattr(InodeId(header.node), supported(name)?, value, mode).errno().map(encode)
     }
 
-    pub(super) fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn removexattr(&self, node: u64, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
+        if name == LOCK_XATTR {
+            self.growth.inode_locks.lend(node);
+            return Err(Errno::NODATA);
+        }
         self.client.removexattr(inode, supported(name)?).errno().map(encode)
     }
 }
@@ -163,7 +168,7 @@ const FILE_CAPABILITIES: &[u8] = b"security.capability";
 /// The kernel checks no permission on a name outside its own namespaces, so those are too.
 fn supported(name: &[u8]) -> Result<&[u8]> {
     let known = [&b"user."[..], b"trusted.", b"security."].iter().any(|prefix| name.starts_with(prefix));
-    if known && name != FILE_CAPABILITIES { Ok(name) } else { Err(Errno::OPNOTSUPP) }
+    if known && name != FILE_CAPABILITIES && name != LOCK_XATTR { Ok(name) } else { Err(Errno::OPNOTSUPP) }
 }
 
 /// Returns the value if it fits. A capacity of zero asks for its length instead.

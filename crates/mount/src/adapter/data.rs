@@ -10,7 +10,7 @@ use catena_client::{
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::growth::follows_from_open;
+use super::growth::follows;
 use super::{AMBIGUOUS, Adapter, Answer, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -51,7 +51,7 @@ impl Adapter {
         }
         self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
-        if follows_from_open(request.flags, header.pid, self.files.may_be_shorter_than(node, 1)) {
+        if follows(request.flags) {
             self.growth.follow(inode, Handle(open.handle));
         }
         self.windows.prepare_open(Some(node));
@@ -310,7 +310,9 @@ impl Adapter {
         }
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {
-            None if write.has_o_append() => WriteKind::Append,
+            None if write.has_o_append() && self.files.may_be_awaited_append(node, offset) => {
+                WriteKind::Append
+            }
             Some(WriteKind::Unknown) if expected_size.is_none() => WriteKind::Offset,
             None | Some(WriteKind::Unknown) => {
                 is_ambiguous.set(true);

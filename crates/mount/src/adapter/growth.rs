@@ -12,10 +12,14 @@ use catena_client::{Attributes, Client, Handle, InodeId};
 use parking_lot::RwLock;
 
 use super::ToErrno;
-use crate::fuse::caller;
+use crate::fuse::own_calls::{InodeLock, InodeLocks};
 use crate::kernel::files::Files;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// How long a raise waits for the kernel's inode lock while a write or a truncate is being served. That call may have the
+/// lock, and be waiting for the host that waits for the raise.
+const MAX_WAIT_FOR_CALL: Duration = Duration::from_millis(10);
+const MAX_WAIT_FOR_LOCK: Duration = Duration::from_secs(1);
 
 /// Follows the sizes of open files, until it is dropped.
 pub struct Growth {
@@ -23,25 +27,18 @@ pub struct Growth {
     files: Arc<Files>,
     /// Shared while a size is raised. A handover takes it, since a successor must know every size.
     pub raising: RwLock<()>,
+    pub inode_locks: Arc<InodeLocks>,
 }
 
-/// Whether a handle that `thread` is opening follows its file at once. Any other does from its first read.
-///
-/// Many programs open a file for reading and writing, and only write. Following would make each appender to a shared log
-/// wait for all the others. It would also make more writes [ambiguous](crate::kernel::sizes), and those of a hidden or
-/// asynchronous caller are then refused.
-pub fn follows_from_open(flags: i32, thread: u32, is_empty: bool) -> bool {
-    let is_for_writing = is_empty || flags & (libc::O_APPEND | libc::O_DIRECT) != 0;
-    match flags & libc::O_ACCMODE {
-        libc::O_RDONLY => true,
-        libc::O_RDWR => !is_for_writing && caller::is_visible(thread),
-        _ => false,
-    }
+/// Whether a handle that is opened with these flags follows its file.
+pub fn follows(flags: i32) -> bool {
+    matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR)
 }
 
 impl Growth {
     pub fn start(client: Client, files: Arc<Files>) -> std::io::Result<Arc<Self>> {
-        let growth = Arc::new(Self { client, files, raising: RwLock::default() });
+        let growth =
+            Arc::new(Self { client, files, raising: RwLock::default(), inode_locks: Arc::default() });
         let (told, weak): (Weak<Self>, _) = (Arc::downgrade(&growth), Arc::downgrade(&growth));
         growth.client.on_new_size(move |inode| told.upgrade().iter().for_each(|it| it.catch_up(inode)));
         let repeat = move || {
@@ -87,7 +84,18 @@ impl Growth {
         let Ok(found) = getattr(&self.client, inode) else { return };
         for node in self.files.nodes_to_raise(inode, found.size) {
             let _raising = self.raising.read();
-            let _ = self.files.raise_for_other_host(node, || getattr(&self.client, inode).errno());
+            let fetch = || getattr(&self.client, inode).errno();
+            let _ = self.files.raise_for_other_host(node, fetch, || self.exclude_writes(inode, node));
         }
+    }
+
+    /// Without the lock, a later write at the old size is [ambiguous](crate::kernel::sizes).
+    fn exclude_writes(&self, inode: InodeId, node: u64) -> Option<InodeLock> {
+        let may_wait = |waited| {
+            let limit = if self.files.is_resizing(node) { MAX_WAIT_FOR_CALL } else { MAX_WAIT_FOR_LOCK };
+            // No request is served during a handover.
+            waited < limit && !self.raising.is_locked_exclusive()
+        };
+        self.client.is_open_for_writing(inode).then(|| self.inode_locks.take(node, may_wait))?
     }
 }

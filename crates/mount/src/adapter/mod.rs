@@ -145,6 +145,7 @@ impl Adapter {
 
     /// Makes `directory` the mount's root. Call it before the first request.
     pub fn set_root(&self, directory: InodeId, mount_point: PathBuf) {
+        self.growth.inode_locks.mount_point.get_or_init(|| mount_point.clone());
         self.mover.mount_point.get_or_init(|| mount_point);
         self.nodes.set_root(directory);
     }
@@ -286,7 +287,7 @@ impl Adapter {
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
             opcode::SETXATTR => self.setxattr(header, arguments),
-            opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
+            opcode::REMOVEXATTR => self.removexattr(node, inode, arguments.name()?),
 
             opcode::CREATE => self
                 .create(header, node, arguments.take()?, arguments.name()?)

@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::data::opened;
-use super::growth::follows_from_open;
+use super::growth::follows;
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -185,7 +185,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        if follows_from_open(request.flags, header.pid, attributes.size == 0)
+        if follows(request.flags)
             && self.client.follow_size(Handle(open.handle)).is_ok()
             && let Ok(size) = self.client.size(attributes.inode)
         {

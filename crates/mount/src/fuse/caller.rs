@@ -95,18 +95,18 @@ pub fn is_gone(thread: u32) -> bool {
 /// Whether the thread may be waiting for the answer to a request. It is blocked during an asynchronous write that extends
 /// a file. Older kernels make one without `O_DIRECT` synchronous, and only the function in which it sleeps shows that.
 pub fn may_await_answer(thread: u32) -> bool {
-    match ThreadState::of(&directory(thread)) {
-        ThreadState::Runnable => false,
-        ThreadState::Blocked => true,
-        ThreadState::Asleep => read(thread, "wchan").is_ok_and(|function| {
-            function == "0" || function.contains("request_wait_answer") || function.contains("fuse_")
-        }),
+    const LOOKS: usize = 20;
+    // The function is "0" if the kernel hides it, but also if the thread has just woken.
+    for _ in 0..LOOKS {
+        if ThreadState::of(&directory(thread)) == ThreadState::Runnable {
+            return false;
+        }
+        let function = read(thread, "wchan").unwrap_or_default();
+        if function != "0" {
+            return function.contains("request_wait_answer") || function.contains("fuse_");
+        }
     }
-}
-
-/// Whether this process may inspect a thread that is waiting for its request.
-pub fn is_visible(thread: u32) -> bool {
-    read(thread, "syscall").is_ok()
+    true
 }
 
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for

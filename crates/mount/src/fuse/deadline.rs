@@ -48,21 +48,24 @@ pub fn with_extensible_deadline<T: Send + 'static>(
     }
 }
 
-/// As [`with_deadline`], but gives up as soon as the system call that `work` makes waits for a page.
-pub fn until_blocked(work: impl FnOnce() + Send + 'static) {
-    let Some(thread) = WatchedThread::start(work) else { return };
+/// As [`with_deadline`], but gives up as soon as the system call that `work` makes waits for a page. Returns
+/// whether `work` has finished.
+pub fn until_blocked(work: impl FnOnce() + Send + 'static) -> bool {
+    let Some(thread) = WatchedThread::start(work) else { return false };
     // A page fault of the thread's own looks the same, but not for long.
     let (mut times_blocked, mut slept) = (0, Duration::ZERO);
-    while times_blocked < 3
-        && slept < STEPS * STEP
-        && thread.outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
-    {
-        let Some((state, _)) = thread.look() else { return };
+    while times_blocked < 3 && slept < STEPS * STEP {
+        match thread.outcome.recv_timeout(POLL_INTERVAL) {
+            Err(RecvTimeoutError::Timeout) => {}
+            outcome => return outcome.is_ok(),
+        }
+        let Some((state, _)) = thread.look() else { return false };
         times_blocked = if state == ThreadState::Blocked { times_blocked + 1 } else { 0 };
         if state != ThreadState::Runnable {
             slept += POLL_INTERVAL;
         }
     }
+    false
 }
 
 struct WatchedThread<T> {

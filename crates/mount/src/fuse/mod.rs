@@ -9,6 +9,7 @@ mod device;
 mod inspections;
 mod mapped_nodes;
 mod mount_point;
+pub mod own_calls;
 mod read_ahead;
 pub mod reply_memory;
 mod request;

@@ -210,6 +210,10 @@ impl SavedFile {
         change(&mut self.state)
     }
 
+    pub fn is_resizing(&self) -> bool {
+        self.resizing.is_some()
+    }
+
     pub fn begin_resizing(&mut self) {
         let first = || Box::new(Resizing { calls: 0, covered: self.state.clone(), has_changed: false });
         self.resizing.get_or_insert_with(first).calls += 1;

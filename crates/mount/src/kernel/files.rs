@@ -12,6 +12,7 @@
 //!   that has pages is still returned to users whose rights did not change, and to all users while there are no writes
 //!   that could make the kernel ignore the new attributes.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
 use crate::fuse::abi::{self, TransferIn};
+use crate::fuse::own_calls::InodeLock;
 use crate::fuse::{
     Device, caller, drop_usable_pages, until_blocked, with_deadline, with_extensible_deadline,
 };
@@ -150,6 +152,10 @@ impl Files {
             let overtaken_size = refusals.was_possible_for(write.start, request).then_some(write.start);
             (overtaken_size.or(expected_size), sizes.is_extended_by(write.end))
         })
+    }
+
+    pub fn may_be_awaited_append(&self, node: u64, offset: u64) -> bool {
+        self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_be_awaited_append(offset))
     }
 
     /// For a write whose caller could not be inspected: see [`super::refusals::Refusals::take`].
@@ -394,7 +400,7 @@ impl Files {
         if self.may_be_shorter_than(node, size) {
             // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
             self.device.drop_attributes(node);
-            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), fetch)?;
+            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), fetch, drop)?;
         }
         Ok(())
     }
@@ -405,16 +411,26 @@ impl Files {
         node: u64,
         before: Option<KernelFile>,
         fetch: impl FnOnce() -> Result<Attributes>,
+        raised: impl FnOnce(u64),
     ) -> Result<()> {
         // The kernel sets the size, and then waits for the last page, which may be one that the caller is reading.
         let device = self.device.clone();
-        let raise = |size| until_blocked(move || device.raise_size(node, size));
+        let raise = |size| {
+            if until_blocked(move || device.raise_size(node, size)) {
+                raised(size);
+            }
+        };
         self.fetch_and_raise(node, 0, before, fetch, raise).map(drop)
     }
 
     /// Raises the size while another host may be waiting. If a forced update is slow, its older size can undo this, and
-    /// [`Self::take_overtaken_update`] says so afterwards.
-    pub fn raise_for_other_host(&self, node: u64, fetch: impl FnOnce() -> Result<Attributes>) -> Result<()> {
+    /// [`Self::take_overtaken_update`] says so afterwards. `take_lock` tries to get the kernel's inode lock.
+    pub fn raise_for_other_host(
+        &self,
+        node: u64,
+        fetch: impl FnOnce() -> Result<Attributes>,
+        take_lock: impl FnOnce() -> Option<InodeLock>,
+    ) -> Result<()> {
         // The kernel may have yet to act on the reply that gives it the node.
         let deadline = Instant::now() + MAX_WAIT_FOR_REPLY;
         while !self.device.has_node(node) {
@@ -428,7 +444,27 @@ impl Files {
             file.narrow(|file| file.is_update_overtaken |= file.is_being_forced());
             file.state().clone()
         });
-        self.raise_to_true_size(node, before, fetch)
+        let locked = Cell::new(None);
+        // The lock comes last, so that no write waits for meta on its account.
+        let fetch_and_lock = || {
+            let attributes = fetch()?;
+            if self.may_be_shorter_than(node, attributes.size)
+                && let Some(lock) = take_lock()
+            {
+                locked.set(self.get(node).map(|file| (file.sizes.at_lock(), lock)));
+            }
+            Ok(attributes)
+        };
+        self.raise_to_true_size(node, before, fetch_and_lock, |size| {
+            if let Some((at_lock, _lock)) = locked.take() {
+                self.change(node, |file| file.sizes.note_locked_raise(at_lock, size));
+            }
+        })
+    }
+
+    /// Whether a [resizing call](SavedFile) is being served.
+    pub fn is_resizing(&self, node: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| file.is_resizing())
     }
 
     /// Call after a forced update has been answered. If this returns true, the size must be raised again.

@@ -9,6 +9,8 @@
 //! - A `stat` or a lookup takes no lock. It can change the size just after an append has chosen its offset, and the
 //!   append can then take any time to arrive. So the earlier size stays possible, until a request at that exact offset
 //!   has been answered or nothing has the file open for writing.
+//! - The mount can [take the lock](crate::fuse::own_calls::InodeLocks) itself to raise the size. An append at the latest
+//!   size extends the file, so it holds the lock until it is answered. Such a raise therefore replaces that size too.
 //! - An asynchronous write inside the kernel's size holds no lock once it is sent, and never changes that size. If the
 //!   size falls meanwhile, the write is *late*: it looks like one that makes the size grow.
 //! - The kernel splits a long asynchronous append into several requests, which can be served in any order. So a write
@@ -40,6 +42,12 @@ pub struct Sizes {
     /// An unlocked reply has lowered the size, so a write that ends at or below `highest` may be late.
     #[serde(skip)]
     has_fallen: bool,
+    /// Counts the answers that may have lowered the kernel's size.
+    #[serde(skip)]
+    falls: u64,
+    /// The kernel's size has been at least this since the mount last had the inode lock.
+    #[serde(skip)]
+    locked_size: u64,
     ambiguous: Option<AmbiguousWrite>,
     /// Sizes that are being sent with `Device::raise_size`, which can take effect even after a later truncate.
     raising: Vec<u64>,
@@ -55,6 +63,14 @@ pub struct AmbiguousWrite {
     pub raised_to: u64,
 }
 
+/// What was known when the mount took the inode lock.
+#[derive(Clone, Copy)]
+pub struct AtLock {
+    /// The latest size, unless a larger one may have let an append at it go.
+    unused_size: Option<u64>,
+    falls: u64,
+}
+
 impl Sizes {
     /// The kernel's size is known to be exactly `size`.
     pub fn only(size: u64) -> Self {
@@ -62,15 +78,45 @@ impl Sizes {
     }
 
     pub fn may_have_been(&self, size: u64) -> bool {
-        size == self.latest
-            || self.raising.contains(&size)
-            || self.earlier_sizes.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
+        size == self.latest || self.raising.contains(&size) || self.is_earlier_size(size)
+    }
+
+    fn is_earlier_size(&self, size: u64) -> bool {
+        self.earlier_sizes.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
     /// Whether a write that ends at `end` certainly extends the file as the kernel knows it. The kernel makes such a
     /// write synchronous.
     pub fn is_extended_by(&self, end: u64) -> bool {
         end > self.highest
+    }
+
+    /// Whether an append whose caller waits can be at `offset`. Any other append is rare.
+    pub fn may_be_awaited_append(&self, offset: u64) -> bool {
+        offset >= self.lowest.max(self.locked_size)
+    }
+
+    pub fn at_lock(&self) -> AtLock {
+        let is_unused = self.raising.is_empty() && !self.is_earlier_size(self.latest);
+        AtLock { unused_size: is_unused.then_some(self.latest), falls: self.falls }
+    }
+
+    /// The kernel's size has been raised to `size`. The mount has had the inode lock since `at_lock`, and still has.
+    pub fn note_locked_raise(&mut self, at_lock: AtLock, size: u64) {
+        if at_lock.falls != self.falls || self.latest < size {
+            return;
+        }
+        self.locked_size = size;
+        if let Some(old) = at_lock.unused_size.filter(|&old| old < size) {
+            self.rule_out(old);
+            if self.lowest == old {
+                self.lowest = size;
+            }
+        }
+    }
+
+    fn note_fall(&mut self, size: u64) {
+        (self.falls, self.locked_size) = (self.falls + 1, self.locked_size.min(size));
     }
 
     pub fn begin_raise(&mut self, size: u64) {
@@ -110,6 +156,7 @@ impl Sizes {
         self.keep_possible(self.latest);
         if size < self.latest {
             self.keep_possible(size);
+            self.note_fall(size);
             (self.has_fallen, self.ambiguous) = (true, None);
         }
         (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
@@ -119,12 +166,14 @@ impl Sizes {
     pub fn allow_shrinking_to(&mut self, size: u64) {
         if size < self.highest && size != self.latest {
             self.keep_possible(size);
+            self.note_fall(size);
             self.lowest = self.lowest.min(size);
         }
     }
 
     /// For a reply whose size the kernel applies while it holds the inode lock.
     pub fn replace(&mut self, size: u64) {
+        self.note_fall(size);
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
         (self.extended, self.has_fallen, self.ambiguous) = (None, false, None);
     }
@@ -242,6 +291,8 @@ impl Sizes {
             highest: self.highest.max(other.highest),
             extended: None,
             has_fallen: self.has_fallen || other.has_fallen,
+            falls: other.falls,
+            locked_size: 0,
             ambiguous: None,
             raising: other.raising.clone(),
         }
@@ -295,6 +346,26 @@ mod tests {
         );
         sizes.note_write(10..11, 30, None);
         assert!(!sizes.may_have_been(10));
+    }
+
+    #[test]
+    fn a_raise_under_the_lock_replaces_only_a_size_that_no_append_can_be_using() {
+        let raise = |sizes: &mut Sizes, size, meanwhile: fn(&mut Sizes)| {
+            let at_lock = sizes.at_lock();
+            sizes.record_unlocked_reply(size, Instant::now());
+            meanwhile(sizes);
+            sizes.note_locked_raise(at_lock, size);
+        };
+        let mut sizes = Sizes::only(0);
+        sizes.record_unlocked_reply(10, Instant::now());
+        raise(&mut sizes, 20, |_| ());
+        assert_eq!([0, 10, 20].map(|size| sizes.may_have_been(size)), [true, false, true]);
+        assert_eq!([0, 20].map(|size| sizes.may_be_awaited_append(size)), [false, true]);
+        // The kernel may adopt the first of these replies, and ignore the second.
+        raise(&mut sizes, 30, |it| {
+            [20, 30].into_iter().for_each(|size| it.record_unlocked_reply(size, Instant::now()))
+        });
+        assert!(sizes.may_have_been(20) && sizes.may_be_awaited_append(20));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //!
 //! On a descriptor with `O_APPEND`, a write whose request is not found is taken for an append, unless there is a sign of
 //! `RWF_NOAPPEND`. One sign is that its caller does not wait: the kernel makes every write that extends a file synchronous.
+//! Another is an offset that the kernel's size had passed before the caller can have got the inode lock.
 
 use std::task::Poll;
 

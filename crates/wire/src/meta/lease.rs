@@ -242,6 +242,9 @@ pub struct Release {
     /// The client follows the file's size. False changes nothing.
     #[serde(default)]
     pub follows: bool,
+    /// Unless zero, the client has the file open for writing: see [`SetWriter`](super::Operation::SetWriter).
+    #[serde(default)]
+    pub writer_report: u64,
 }
 
 /// One hold, as a client presents it in a `Join` in order to keep it.
@@ -264,4 +267,7 @@ pub struct Claim {
     /// The client follows the file's size.
     #[serde(default)]
     pub follows: bool,
+    /// As in a [`Release`].
+    #[serde(default)]
+    pub writer_report: u64,
 }

@@ -796,6 +796,16 @@ pub enum Operation {
         #[serde(with = "catena_types::as_pair")]
         bytes: Range<u64>,
     },
+    /// Says whether the client has the file open for writing. While it has, other clients may buffer writes to the file
+    /// only under range leases. Waits for any others that have returned already.
+    SetWriter {
+        /// The file that is open.
+        inode: InodeId,
+        /// False once the last such descriptor has been closed.
+        is_writer: bool,
+        /// Rises with each of a client's reports, which can overtake each other.
+        report: u64,
+    },
 }
 
 impl Operation {

@@ -104,6 +104,7 @@ fn one_that_answers_is_renewed_for_ever() {
         forget: false,
         abandon: false,
         follows: false,
+        writer_report: 0,
     }];
     let call = Call {
         client: A,
@@ -167,6 +168,7 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
         locked: false,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     };
     let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
     rig.call(B, acquire(inode, Want::Own)).unwrap();
@@ -201,6 +203,7 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
                 forget: false,
                 abandon: false,
                 follows: false,
+                writer_report: 0,
             }],
             operation: Operation::Release,
             withdraw: false,
@@ -278,6 +281,7 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
         locked: false,
         is_appender: true,
         follows: false,
+        writer_report: 0,
     };
     let join = |floor| {
         Request::Join(Join {
@@ -330,7 +334,16 @@ fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
             join_serial,
             sequence: 2,
             oldest_in_flight: 0,
-            releases: vec![Release { inode, serial, names, mode, forget, abandon, follows }],
+            releases: vec![Release {
+                inode,
+                serial,
+                names,
+                mode,
+                forget,
+                abandon,
+                follows,
+                writer_report: 0,
+            }],
             operation: Operation::FollowSize { inode },
             withdraw: false,
         }));
@@ -388,7 +401,7 @@ fn a_guest_cannot_fail_a_snapshot_by_caching_its_truncated_files_anew() {
         rig.pass(2 * SECOND);
         for &inode in &files {
             let (names, mode, forget, abandon, follows) = (true, true, false, false, false);
-            let release = Release { inode, serial, names, mode, forget, abandon, follows };
+            let release = Release { inode, serial, names, mode, forget, abandon, follows, writer_report: 0 };
             // The call that waits has the release unblock the file.
             for (releases, operation) in [
                 (vec![], acquire(inode, Want::Read)),

@@ -203,6 +203,7 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
                 locked: false,
                 is_appender: false,
                 follows: false,
+                writer_report: 0,
             }],
         );
     }

@@ -50,6 +50,7 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
         locked: false,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
 }
@@ -99,6 +100,7 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
             locked: false,
             is_appender: false,
             follows: false,
+            writer_report: 0,
         }
     }));
     let may_claim = |rig: &mut Rig, file, client| {
@@ -119,7 +121,16 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
 
 fn bare_claim(inode: InodeId) -> Claim {
     let (names, locked, is_appender, follows) = Default::default();
-    Claim { inode, serial: Serial(0), names, mode: LeaseMode::None, locked, is_appender, follows }
+    Claim {
+        inode,
+        serial: Serial(0),
+        names,
+        mode: LeaseMode::None,
+        locked,
+        is_appender,
+        follows,
+        writer_report: 0,
+    }
 }
 
 /// Sends the same claims for as long as meta takes them. Fails if that is far beyond the limit on holds.

@@ -72,7 +72,16 @@ fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
     let owned = followed_file(&mut rig);
     let (inode, serial) = (owned.inode, Serial(0));
     let claim = |mode, follows| {
-        vec![Claim { inode, serial, names: false, mode, locked: false, is_appender: false, follows }]
+        vec![Claim {
+            inode,
+            serial,
+            names: false,
+            mode,
+            locked: false,
+            is_appender: false,
+            follows,
+            writer_report: 0,
+        }]
     };
     rig.fail_over();
     rig.rejoin(A, claim(mode(&owned), false));

@@ -42,6 +42,7 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
                     locked: false,
                     is_appender: false,
                     follows: false,
+                    writer_report: 0,
                 }],
             );
             rig.rejoin(C, vec![]);
@@ -75,6 +76,7 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         locked: false,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     };
     assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);
 }

@@ -48,7 +48,16 @@ fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
     rig.info(B, acquire(inode, Want::Read));
     rig.release(
         B,
-        Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+        Release {
+            inode,
+            serial,
+            names: true,
+            mode: true,
+            forget: true,
+            abandon: false,
+            follows: false,
+            writer_report: 0,
+        },
     );
     rig.call(A, truncate(inode, 0)).unwrap();
     assert_eq!(rig.notices(B).len(), 1);
@@ -112,6 +121,7 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
             locked: false,
             is_appender: false,
             follows: false,
+            writer_report: 0,
         }],
     );
     assert!(joined.expired && joined.lost.is_empty());
@@ -150,6 +160,7 @@ fn a_session_that_never_returns_ends() {
             forget: false,
             abandon: false,
             follows: false,
+            writer_report: 0,
         },
     );
     rig.call(B, unlink("file")).unwrap();
@@ -187,6 +198,7 @@ fn a_contended_file_becomes_shared_and_is_unshared_later() {
             forget: false,
             abandon: false,
             follows: false,
+            writer_report: 0,
         },
     );
     rig.pass(CONFLICT_WINDOW + SECOND);
@@ -224,6 +236,7 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
             forget: true,
             abandon: false,
             follows: false,
+            writer_report: 0,
         },
     );
     rig.pass(2 * SECOND);
@@ -270,7 +283,8 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
                 mode: LeaseMode::None,
                 locked: true,
                 is_appender: false,
-                follows: false
+                follows: false,
+                writer_report: 0
             }]
         )
         .lost,

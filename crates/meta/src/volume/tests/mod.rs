@@ -309,7 +309,16 @@ impl Rig {
             Notice::Recall(Recall { inode, serial, names, mode, unlinked }) => {
                 self.release(
                     client,
-                    Release { inode, serial, names, mode, forget: unlinked, abandon: false, follows: false },
+                    Release {
+                        inode,
+                        serial,
+                        names,
+                        mode,
+                        forget: unlinked,
+                        abandon: false,
+                        follows: false,
+                        writer_report: 0,
+                    },
                 );
             }
             Notice::RecallRange { .. } | Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {}

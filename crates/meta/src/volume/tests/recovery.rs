@@ -82,7 +82,8 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
                 mode: LeaseMode::Cached,
                 locked: false,
                 is_appender: false,
-                follows: false
+                follows: false,
+                writer_report: 0
             }]
         )
         .expired
@@ -140,7 +141,8 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
                 mode: LeaseMode::Cached,
                 locked: false,
                 is_appender: false,
-                follows: false
+                follows: false,
+                writer_report: 0
             }]
         )
         .lost
@@ -161,7 +163,16 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
             let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice else { continue };
             rig.release(
                 B,
-                Release { inode, serial, names, mode, forget: false, abandon: false, follows: false },
+                Release {
+                    inode,
+                    serial,
+                    names,
+                    mode,
+                    forget: false,
+                    abandon: false,
+                    follows: false,
+                    writer_report: 0,
+                },
             );
         }
     }
@@ -180,6 +191,7 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
             locked: false,
             is_appender: false,
             follows: false,
+            writer_report: 0,
         },
     )
 }
@@ -290,11 +302,21 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             locked: false,
             is_appender: false,
             follows: false,
+            writer_report: 0,
         }],
     );
     rig.release(
         A,
-        Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false, follows: false },
+        Release {
+            inode,
+            serial: old,
+            names: true,
+            mode: true,
+            forget: true,
+            abandon: false,
+            follows: false,
+            writer_report: 0,
+        },
     );
     rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
 }
@@ -330,6 +352,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         locked: false,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     }];
     rig.post(Request::Join(Join {
         client: C,
@@ -364,6 +387,7 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
             locked: false,
             is_appender: false,
             follows: false,
+            writer_report: 0,
         }],
     );
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));

@@ -43,7 +43,16 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
             };
         rig.release(
             A,
-            Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+            Release {
+                inode,
+                serial,
+                names: true,
+                mode: true,
+                forget: true,
+                abandon: false,
+                follows: false,
+                writer_report: 0,
+            },
         );
     }
     rig.settle();

@@ -79,7 +79,16 @@ fn give_lease_back(rig: &mut Rig, client: ClientId, inode: InodeId) {
     let serial = Serial(u64::MAX);
     rig.release(
         client,
-        Release { inode, serial, names: false, mode: true, forget: false, abandon: false, follows: false },
+        Release {
+            inode,
+            serial,
+            names: false,
+            mode: true,
+            forget: false,
+            abandon: false,
+            follows: false,
+            writer_report: 0,
+        },
     );
     rig.settle();
 }
@@ -203,12 +212,29 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         locked: false,
         is_appender: true,
         follows: false,
+        writer_report: 0,
     };
     rig.rejoin(B, vec![claim]);
     rig.rejoin(C, vec![]);
     expire(&mut rig, A);
     let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
+}
+
+#[test]
+fn beside_a_writer_no_append_returns_early_until_its_latest_report_says_that_it_has_closed() {
+    for (reports, is_writer) in
+        [([(true, 1), (false, 2)], false), ([(false, 2), (true, 1)], false), ([(true, 2), (false, 1)], true)]
+    {
+        let mut rig = rig_that_stores_sync_states();
+        let (inode, _) = shared_file(&mut rig);
+        for (is_writer, report) in reports {
+            rig.call(B, Operation::SetWriter { inode, is_writer, report }).unwrap();
+        }
+        let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
+        rig.settle();
+        assert_eq!(rig.answer(call).is_none(), is_writer);
+    }
 }
 
 #[test]

@@ -35,6 +35,7 @@ fn open(inode: InodeId, locked: bool) -> Claim {
         locked,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     }
 }
 
@@ -73,6 +74,7 @@ impl Rig {
                     forget: false,
                     abandon: false,
                     follows: false,
+                    writer_report: 0,
                 },
             );
             self.peer(A).behaviour = Behaviour::Manual;

@@ -53,7 +53,8 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
                 mode: mode(&owned),
                 locked: false,
                 is_appender: false,
-                follows: false
+                follows: false,
+                writer_report: 0
             }]
         )
         .lost,
@@ -319,7 +320,16 @@ fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
         let serial = Serial(u64::MAX);
         rig.release(
             client,
-            Release { inode, serial, names: true, mode: true, forget: true, abandon: false, follows: false },
+            Release {
+                inode,
+                serial,
+                names: true,
+                mode: true,
+                forget: true,
+                abandon: false,
+                follows: false,
+                writer_report: 0,
+            },
         );
     }
     rig.settle();

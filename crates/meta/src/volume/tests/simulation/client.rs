@@ -467,7 +467,16 @@ impl Client {
             (known.mode, known.cached, known.recalled) = (LeaseMode::None, None, false);
             self.ranges.lose(inode);
         }
-        let release = Release { inode, serial: known.seen, names, mode, forget, abandon, follows: false };
+        let release = Release {
+            inode,
+            serial: known.seen,
+            names,
+            mode,
+            forget,
+            abandon,
+            follows: false,
+            writer_report: 0,
+        };
         self.call(vec![release], Operation::Release);
     }
 
@@ -512,6 +521,7 @@ impl Client {
                 locked: false,
                 is_appender: false,
                 follows: false,
+                writer_report: 0,
             })
         };
         let listed = |kept: &PendingAppend| {

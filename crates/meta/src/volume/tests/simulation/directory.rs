@@ -62,6 +62,7 @@ impl Directory {
             forget: false,
             abandon: false,
             follows: false,
+            writer_report: 0,
         }
     }
 

@@ -196,6 +196,7 @@ fn a_deletion_recalls_the_snapshots_name_even_across_a_failover() {
         locked: false,
         is_appender: false,
         follows: false,
+        writer_report: 0,
     };
     assert_eq!(rig.rejoin(B, vec![claim]).lost, []);
     [A, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
