@@ -219,8 +219,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
 | [A write waited 20 s for another host's stores](write-waited-for-another-hosts-stores.md) | hang |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
+| [A standby that had been frozen started a second serving process](frozen-standby-started-a-second-serving-process.md) | crash |
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
+| [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |

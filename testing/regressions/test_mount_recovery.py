@@ -28,6 +28,7 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.lab import is_stopped
 
 PIDFD_GETFD, PROCESS_MADVISE, PROCESS_MRELEASE = 438, 440, 448
 MADV_PAGEOUT = 21
@@ -214,6 +215,87 @@ def test_open_files_survive_the_death_of_the_supervisor_at_any_time_in_a_remount
         assert remount.has_ended(60)
         expect_to_be_whole(lab, point, descriptor)
         wait_until(lambda: lab.catena("remount", point, check=False).status == 0, "no handover is under way")
+
+
+def await_process(point, variable):
+    """Waits for a process of the mount on `point` that has `variable` in its environment."""
+
+    def has_it(pid):
+        with contextlib.suppress(OSError):
+            return variable in read_file(f"/proc/{pid}/environ")
+
+    return wait_until(lambda: next(filter(has_it, running_for(point)), None), f"a process has {variable}")
+
+
+def crash_and_hold_up_the_restart(lab, serving):
+    """A new process waits in reading its credentials, until the function that this returns is called."""
+    path, aside = Path(lab.credentials("client")), lab.scratch / "credentials"
+    path.rename(aside)
+    os.mkfifo(path)
+    os.kill(serving, signal.SIGKILL)
+
+    def let_it_go_on():
+        waiting = os.open(path, os.O_WRONLY)
+        aside.rename(path)
+        os.close(waiting)
+
+    return let_it_go_on
+
+
+def test_open_files_survive_the_death_of_the_supervisor_during_a_restart(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, serving = start_mount(lab, point)
+    write_file(point / "file", b"data")
+    supervisor, descriptor = mount.pid, os.open(point / "file", os.O_RDONLY)
+    let_it_go_on = crash_and_hold_up_the_restart(lab, serving)
+    for _ in range(2):
+        restarted = await_process(point, b"=restart")
+        supervisor = replace_supervisor(mount.output, supervisor)
+        wait_until(lambda: restarted not in running_for(point), "it dies with the supervisor")  # noqa: B023
+    let_it_go_on()
+    expect_to_be_whole(lab, point, descriptor)
+
+
+def test_a_restart_that_is_stopped_leaves_no_process_behind(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, serving = start_mount(lab, point)
+    crash_and_hold_up_the_restart(lab, serving)
+    await_process(point, b"=restart")
+    mount.kill(signal.SIGTERM)
+    expect(mount.has_ended(30) and eventually(lambda: not running_for(point)), "the mount does not stop")
+    expect(not point.is_mount(), "it is still mounted")
+
+
+def test_a_standby_that_was_frozen_starts_no_second_serving_process(lab):
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    mount, old = start_mount(lab, point)
+    os.write(descriptor := os.open(point / "file", os.O_RDWR | os.O_CREAT), b"data")
+    os.kill(old, signal.SIGSTOP)
+    lab.spawn(lab.binary, "remount", point)
+    os.kill(standby := await_process(point, b"=standby"), signal.SIGSTOP)
+    orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
+    assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
+    os.close(orders)
+    mount.kill(signal.SIGKILL)
+    assert mount.has_ended(30)
+    os.kill(old, signal.SIGCONT)
+    wait_until(lambda: "has been restarted" in mount.output(), "a new supervisor has replaced the process")
+
+    serving = int((lab.scratch / "pid").read_text())
+    (supervisor,) = map(int, re.findall(r"process (\d+) is now the mount's supervisor", mount.output()))
+    os.kill(serving, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(serving), "the serving process has stopped")
+    os.kill(supervisor, signal.SIGKILL)
+    wait_until(lambda: supervisor not in running_for(point), "the supervisor has died")
+    os.kill(standby, signal.SIGCONT)
+    expect(
+        eventually(lambda: running_for(point) == [serving]), "the standby takes over beside a live process"
+    )
+    os.kill(serving, signal.SIGCONT)
+    expect_to_be_whole(lab, point, descriptor)
 
 
 def test_a_new_supervisor_tells_systemd_that_it_is_the_main_process(lab):

@@ -108,6 +108,7 @@ fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mou
         tracing::warn!("umount will wait while no process serves, as no thread can be started: {error}");
     }
     let supervised = supervisor.supervise(&mut process, &mut mount);
+    supervisor.standby = None;
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
     // Closing the device fails the requests that the unmount may still be waiting for.
@@ -196,7 +197,7 @@ struct Supervisor {
     watchdog: Option<Watchdog>,
     /// That process's pidfd. It would outlive an exit that did not kill it.
     serving: Option<Arc<OwnedFd>>,
-    /// During a handover.
+    /// During a handover or a restart.
     standby: Option<Standby>,
     /// The configuration file's text, as this process read it.
     settings: String,
@@ -350,6 +351,7 @@ impl Supervisor {
 
     /// Starts the same program again until it serves, or the mount must stop. Fails once that seems hopeless.
     fn restart(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        self.replace_standby(process, process, mount);
         let mut failure = anyhow!("{}", self.end(process));
         mount.check_can_recover().with_context(|| failure.to_string())?;
         // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
@@ -372,6 +374,7 @@ impl Supervisor {
             failure = error;
             self.check_signals();
         }
+        self.standby = None;
         Ok(())
     }
 
@@ -387,6 +390,7 @@ impl Supervisor {
     fn start_again(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
         *process = Process::start(process.program.clone(), RESTART)?;
         mount.check_options(&self.await_prepared(process, self.release_dying_callers(mount))?)?;
+        self.replace_standby(process, process, mount);
         self.resume(process, self.release_dying_callers(mount))?;
         self.serve(process, mount)
     }
@@ -400,12 +404,12 @@ impl Supervisor {
         request: &Remount,
     ) -> Result<()> {
         let outcome = self.replace(process, mount, request);
-        self.standby = None;
         match &outcome {
             Ok(()) => tracing::info!("{} now serves the mount", request.binary.display()),
             Err(error) => tracing::warn!("the serving process was not replaced: {error:#}"),
         }
         let restarted = if process.has_ended() { self.restart(process, mount) } else { Ok(()) };
+        self.standby = None;
         caller.answer(&outcome);
         restarted
     }
@@ -414,10 +418,7 @@ impl Supervisor {
         mount.check_can_recover()?;
         let mut successor =
             self.prepare_successor(process, mount, request).context("the new process did not start")?;
-        match self.start_standby(process, &successor, mount) {
-            Ok(standby) => self.standby = Some(standby),
-            Err(error) => tracing::warn!("cannot start a standby supervisor for the handover: {error:#}"),
-        }
+        self.replace_standby(process, &successor, mount);
         process.order(Order::HandOver {}, &[]);
         match self.await_report(process, || Ok(())) {
             Ok(Report::HandedOver {}) => {}
@@ -435,7 +436,9 @@ impl Supervisor {
         Ok(())
     }
 
-    fn start_standby(&self, old: &Process, successor: &Process, mount: &Mount) -> Result<Standby> {
+    /// A standby must know of every process that has been given the recovery table and may still run. In a restart there
+    /// is one, which is passed twice.
+    fn replace_standby(&mut self, old: &Process, successor: &Process, mount: &Mount) {
         let succession = Succession {
             mount: self.state_of(mount),
             options: mount.options.clone(),
@@ -451,7 +454,11 @@ impl Supervisor {
             read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
             metrics_socket: old.socket(),
         };
-        succession.start_standby(&descriptors, old, successor)
+        // If that fails, the earlier standby ends too, since it does not know of these processes.
+        self.standby = succession
+            .start_standby(&descriptors, old, successor)
+            .inspect_err(|error| tracing::warn!("cannot start a standby supervisor: {error:#}"))
+            .ok();
     }
 
     fn prepare_successor(&mut self, process: &Process, mount: &Mount, request: &Remount) -> Result<Process> {

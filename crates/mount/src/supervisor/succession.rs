@@ -6,8 +6,8 @@
 //! The new supervisor is started through a process that exits at once. That makes it the child of systemd, which would
 //! not otherwise learn how it ends.
 //!
-//! In a handover there is a time when no process serves. So the supervisor first starts a [`Standby`], from its own
-//! program. A serving process and a standby may both try to replace it, and [a lock](lock) admits one supervisor.
+//! In a handover or a restart there is a time when no process serves. So the supervisor first starts a [`Standby`], from its
+//! own program. A serving process and a standby may both try to replace it, and [a lock](lock) admits one supervisor.
 
 use std::ffi::OsString;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -15,7 +15,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::fs::{FlockOperation, SeekFrom, fcntl_lock, seek, tell};
 use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, PidfdFlags, fcntl_getlk, getpid, pidfd_open};
 use serde::{Deserialize, Serialize};
@@ -52,8 +52,8 @@ pub struct Descriptors<File = OwnedFd> {
     pub metrics_socket: Option<File>,
 }
 
-/// A supervisor that waits during a handover. It takes over if the supervisor and both serving processes have died, and
-/// restarts the old program. Dropping it kills it.
+/// A supervisor that waits during a handover or a restart. It takes over if the supervisor and both serving processes have
+/// died, and restarts the old program. Dropping it kills it.
 pub struct Standby {
     child: Child,
     channel: Channel,
@@ -66,6 +66,8 @@ struct Handover {
     arguments: Vec<OsString>,
     settings: String,
     successor_proc_id: Option<u32>,
+    /// How often [`lock`] had been taken.
+    takeovers: u64,
 }
 
 impl Succession {
@@ -90,8 +92,8 @@ impl Succession {
         let standby = Standby { child: self.command(STANDBY, theirs).spawn()?, channel };
         self.send(&standby.channel, pidfds.0.as_fd(), descriptors)?;
         let Program { path, file, arguments, settings } = old.program.clone();
-        let handover =
-            Handover { path: path.into(), arguments, settings, successor_proc_id: successor.proc_id };
+        let (successor_proc_id, takeovers) = (successor.proc_id, tell(descriptors.slots)?);
+        let handover = Handover { path: path.into(), arguments, settings, successor_proc_id, takeovers };
         let sent = [file.as_fd(), pidfds.1.as_fd()].into_iter().chain(successor.socket());
         standby.channel.send(&handover, &Vec::from_iter(sent))?;
         Ok(standby)
@@ -149,7 +151,8 @@ impl Succession {
 
     /// Returns the program to restart, once this process has the lock and the successor has ended.
     fn stand_by(&self, channel: &Channel, old: &OwnedFd, slots: &OwnedFd) -> Result<Option<Program>> {
-        let (Handover { path, arguments, settings, successor_proc_id }, received) = channel.receive()?;
+        let (Handover { path, arguments, settings, successor_proc_id, takeovers }, received) =
+            channel.receive()?;
         let mut received = received.into_iter();
         let (file, successor) = received.next().zip(received.next()).context("descriptors are missing")?;
         // Nothing more is sent, so this returns when the supervisor has died.
@@ -160,7 +163,8 @@ impl Succession {
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-        if !lock(slots) {
+        // A supervisor that has come and gone meanwhile may have left a serving process of which this one knows nothing.
+        if tell(slots)? != takeovers || !lock(slots) || tell(slots)? != takeovers + 1 {
             return Ok(None);
         }
         let file = std::fs::File::from(file).into();
@@ -179,8 +183,11 @@ impl Drop for Standby {
 
 /// Returns `false` if the mount has another new supervisor. The lock ends before a dying process's sockets are closed. It
 /// also ends if this process closes any descriptor of the file.
+///
+/// The file's offset, which all of a mount's processes share and none uses otherwise, counts the takeovers.
 fn lock(slots: &OwnedFd) -> bool {
-    !matches!(fcntl_lock(slots, FlockOperation::NonBlockingLockExclusive), Err(Errno::AGAIN | Errno::ACCESS))
+    let outcome = fcntl_lock(slots, FlockOperation::NonBlockingLockExclusive);
+    !matches!(outcome, Err(Errno::AGAIN | Errno::ACCESS)) && seek(slots, SeekFrom::Current(1)).is_ok()
 }
 
 fn this_program(stage: &str) -> Command {
