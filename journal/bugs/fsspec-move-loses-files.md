@@ -12,10 +12,10 @@
 
 **Cause.** Nothing compared the targets with each other, and the copy between volumes made none of a rename's checks.
 
-**Fix.** A move that would give two files one name, or replace a file that it has yet to move, fails with `EEXIST` before it moves anything. Between volumes, a directory replaces only an empty directory, and is private until it is complete.
+**Fix.** A move that would give two files one name, or replace a file that it has yet to move, fails with `EEXIST` before it moves anything. Directories are compared by inode, since several paths may lead to one. Between volumes, a directory replaces only an empty directory, and is private until it is complete.
 A file is synced before it is copied, and the move fails with `EBUSY` and keeps it if it has changed by the end. A copy with another owner or group loses its set-ID bits.
 As with `mv(1)`, the copy and the removal are not one atomic step: a change between the last check and the removal is still lost.
 
-**Cost.** A sync and two `stat` calls for each file that moves between volumes. A move of a directory that failed half way cannot be repeated until its partial copy has been removed.
+**Cost.** A `stat` of each directory in a move of several files. A sync and two `stat` calls for each file that moves between volumes. A move of a directory that failed half way cannot be repeated until its partial copy has been removed.
 
-**Test.** `test_a_move_refuses_to_give_two_files_one_name` and the five tests after it in `python/tests/test_fsspec.py`.
+**Test.** `test_a_move_refuses_to_give_two_files_one_name` and the six tests after it in `python/tests/test_fsspec.py`.

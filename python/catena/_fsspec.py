@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import functools
 import posixpath
 import secrets
 import shutil
@@ -168,15 +169,32 @@ class CatenaFileSystem(AbstractFileSystem):
             is_into = str(path2).endswith("/") or self._kind(path2, follow=False) == stat.S_IFDIR
             moves = [(path1, _inside(path2, path1) if is_into else path2)]
         moves = [(plain(source), plain(target)) for source, target in moves]
-        taken: set[str] = set()
-        for source, target in moves:
-            if source in taken:
-                raise OSError(errno.EEXIST, "it would be replaced before it is moved", source)
-            if target in taken:
-                raise OSError(errno.EEXIST, "several files would be moved to one name", target)
-            taken.add(target)
+        self._check_moves(moves)
         for source, target in moves:
             self._move(source, target)
+
+    def _check_moves(self, moves: list[tuple[str, str]]) -> None:
+        @functools.cache
+        def identify(path: str) -> tuple[object, ...]:
+            """The same for all paths to a directory, even to one that the move has yet to create."""
+            try:
+                status = self.client.stat(path)
+                return status.st_dev, status.st_ino
+            except FileNotFoundError:
+                if path == "/":
+                    raise
+                return entry(posixpath.normpath(path))
+
+        def entry(path: str) -> tuple[object, ...]:
+            return *identify(posixpath.dirname(path)), posixpath.basename(path)
+
+        taken = set()
+        for source, target in moves if len(moves) > 1 else []:
+            if entry(source) in taken:
+                raise OSError(errno.EEXIST, "it would be replaced before it is moved", source)
+            if entry(target) in taken:
+                raise OSError(errno.EEXIST, "several files would be moved to one name", target)
+            taken.add(entry(target))
 
     def _move(self, source: str, target: str) -> None:
         if self.lexists(source):

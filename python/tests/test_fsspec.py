@@ -232,6 +232,16 @@ def test_a_move_replaces_no_file_that_it_has_yet_to_move(fs, home):
     assert fs.cat(f"{home}/*") == {b: b"a", c: b"b"}
 
 
+@pytest.mark.parametrize("alias", ["run/", "run/.", "run/../run", "latest"])
+def test_a_move_knows_a_name_by_any_path(fs, home, alias):
+    a, b, c = (f"{home}/run/{name}" for name in "abc")
+    fs.pipe(files := {a: b"a", b: b"b"})
+    fs.client.symlink("run", f"{home}/latest")
+    for targets in ([f"{home}/{alias}/b", c], [c, f"{home}/{alias}/c"]):
+        pytest.raises(FileExistsError, fs.mv, [a, b], targets)
+        assert fs.cat(f"{home}/run/*") == files
+
+
 @pytest.mark.parametrize("volume", ["", "/volume-1"], ids=["in a volume", "between volumes"])
 def test_a_move_of_a_directory_replaces_no_files_at_its_target(fs, home, volume):
     fs.pipe({f"{home}/a/f": b"moved", f"{volume}{home}/full/a/f": b"kept"})
