@@ -243,6 +243,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: SIGTERM could still lose writes that had returned](python-sigterm-misses-writes.md) | broken promise |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
+| [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shlex
 import shutil
 import signal
 import time
@@ -307,8 +309,6 @@ def test_a_majority_with_an_empty_member_is_not_served(lab):
 def test_the_service_of_etcd_starts_an_empty_member_only_when_allowed(lab):
     lab.up("--etcd", mounts=0)
     data, marker = lab.scratch / "catena-data" / "catena", lab.scratch / "marker"
-    unit = (DEPLOY / "systemd" / "etcd.conf").read_text()
-    assert "ExecStartPre=+/usr/share/catena/check-etcd-data /run/etcd-may-start-empty" in unit
     assert "ETCD_DATA_DIR=/var/lib/etcd/catena\n" in (DEPLOY / "etcd.default").read_text()
 
     def may_start(directory=data):
@@ -324,6 +324,28 @@ def test_the_service_of_etcd_starts_an_empty_member_only_when_allowed(lab):
     expect(may_start() and not marker.exists(), "a member with data does not start, or keeps the permission")
     shutil.rmtree(data / "member" / "wal")
     expect(not may_start(), "a member that has lost its log starts")
+
+
+@pytest.mark.parametrize("ending", ["/", "//", "/."])
+def test_an_empty_member_is_refused_however_its_directory_is_spelt(lab, ending):
+    environment = {"ETCD_DATA_DIR": f"{lab.scratch}/catena{ending}"}
+    check = lab.run(DEPLOY / "check-etcd-data", lab.scratch / "marker", check=False, environment=environment)
+    expect(check.status != 0, "an empty member starts")
+
+
+def test_the_service_of_etcd_runs_the_check_only_while_the_package_is_installed(lab):
+    """systemd keeps the command that it has loaded, although the package's files have been removed."""
+    (line,) = re.findall(r"^ExecStartPre=\+(.*)", (DEPLOY / "systemd" / "etcd.conf").read_text(), re.M)
+
+    def may_start(share):
+        command = line.replace("/usr/share/catena", str(share)).replace("/run/", f"{lab.scratch}/")
+        environment = {"ETCD_DATA_DIR": f"{lab.scratch}/catena"}
+        return lab.run("env", *shlex.split(command), check=False, environment=environment).status == 0
+
+    expect(not may_start(DEPLOY), "an empty member starts")
+    expect(may_start(lab.scratch / "removed"), "etcd does not start once the package has been removed")
+    (lab.scratch / "etcd-may-start-empty").touch()
+    expect(may_start(DEPLOY), "a new member does not start")
 
 
 def test_a_volume_that_is_newer_than_the_restored_table_is_not_made_again(lab):
