@@ -12,6 +12,7 @@ import pytest
 from harness import (
     CHUNK,
     HUNG,
+    MIB,
     PAGE,
     AsyncIo,
     Mapping,
@@ -225,3 +226,17 @@ def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappen
     if outcome != 1:
         outcome = attempt(lambda: AsyncIo.write(descriptor, b"X", 0, flags).wait())
         expect(read_file(there) == b"Xheirs" + record, f"the repeated write gives {outcome!r}")
+
+
+@known_issue("refused-long-append-leaves-a-part", sometimes=True)
+def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all(lab):
+    lab.up(hidden_callers=True)
+    record = b"r" * 17 * MIB
+    for number in range(20):
+        descriptor = os.open(path := lab.path(0, f"log-{number}"), os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+        write_file(lab.path(1, f"log-{number}"), b"old", 0)
+        os.fstat(descriptor)
+        outcome = attempt(AsyncIo.write(descriptor, record, 0, os.RWF_APPEND).wait)
+        found = read_file(path)
+        expect(found == b"old" + record * (outcome == len(record)), f"{outcome!r} left {summary(found)}")
+        os.unlink(path)
