@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import multiprocessing
 import os
@@ -237,8 +238,13 @@ def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):
     expect(outcome == Killed(signal.SIGKILL), f"20 s after Ctrl-C the process gives {outcome!r}")
 
 
-@known_issue("waiting-callers-cannot-be-killed")
-@pytest.mark.parametrize("case", ["hidden caller", "dead serving process"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param("hidden caller", marks=known_issue("waiting-callers-cannot-be-killed")),
+        "dead serving process",
+    ],
+)
 def test_a_read_can_be_killed_during_an_outage(lab, case):
     lab.up(hidden_callers=case == "hidden caller")
     write_file(lab.path(1, "file"), bytes(MIB))
@@ -252,6 +258,36 @@ def test_a_read_can_be_killed_during_an_outage(lab, case):
     if case == "dead serving process":
         lab.do("crash", "mount-0")
     expect_that_sigkill_ends(reader)
+
+
+def test_calls_on_a_process_that_started_without_the_cluster_wait_and_then_give_the_usual_answers(lab):
+    lab.up()
+    names = ["read", "written", "appended", "allocated"]
+    for name in names:
+        write_file(lab.path(1, name), b"old")
+    flags = [os.O_RDONLY, os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_WRONLY]
+    read, written, appended, allocated = (
+        os.open(lab.path(0, n), f) for n, f in zip(names, flags, strict=True)
+    )
+    lab.do("cut", "mount-0")
+    lab.crash("mount-0")
+    data = os.urandom(5 * MIB)
+    calls = [
+        in_thread(os.pread, read, 10, 0),
+        in_thread(os.pwrite, written, data, 0),
+        in_thread(os.write, appended, data),
+        in_thread(lambda: os.statvfs(lab.path(0)).f_blocks > 0),
+        in_thread(os.posix_fallocate, allocated, 0, 1 << 43),
+    ]
+    expect(not any(call.has_ended(0.3) for call in calls), "a call returns without the cluster")
+    lab.do("heal", "mount-0")
+    *outcomes, refusal = (call.outcome(90) for call in calls)
+    expect(outcomes == [b"old", len(data), len(data), True], f"the calls give {outcomes}")
+    expect(getattr(refusal, "errno", None) == errno.ENOSPC, f"fallocate gives {refusal!r}")
+    os.fsync(written)
+    os.fsync(appended)
+    found = [read_file(lab.path(1, name)) for name in ("written", "appended")]
+    expect(found == [data, b"old" + data], "another host reads other bytes")
 
 
 @pytest.mark.parametrize("chunks, fault", [(1, "--mbit=1"), (24, "--mbit=1"), (24, "--loss=40")])

@@ -199,6 +199,15 @@ impl Client {
     /// Waits until the cluster has formed and the root volume has a leader. Fails with `ETIMEDOUT`, and the reason,
     /// after [`Config::wait_seconds`].
     pub fn prepare(config: Config) -> Result<Prepared> {
+        let prepared = Self::prepare_without_cluster(config)?;
+        let Prepared { config, io, .. } = &prepared;
+        connect::await_service(io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
+        io.interruptibly(|deadline| io.chunks.wait_for_table(deadline))?;
+        Ok(prepared)
+    }
+
+    /// For the successor of a client that has crashed. Its calls wait for the cluster instead, and can be interrupted.
+    pub fn prepare_without_cluster(config: Config) -> Result<Prepared> {
         let credentials =
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
         let endpoint = Endpoint::new(credentials)
@@ -207,8 +216,6 @@ impl Client {
             .with_congestion_control(config.congestion_control.clone());
         let sessions = Arc::<SessionTable>::default();
         let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
-        connect::await_service(io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
-        io.interruptibly(|deadline| io.chunks.wait_for_table(deadline))?;
         Ok(Prepared { config, endpoint, sessions, io })
     }
 
@@ -368,7 +375,25 @@ impl Core {
     pub fn keep_alive(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
         let managers = self.io.chunks.manager().clone();
         let keep_alive = KeepAlive::new(self.clone(), session.clone(), &self.endpoint, managers);
-        spawn("session", move || keep_alive.run())
+        let core = self.clone();
+        spawn("session", move || {
+            core.await_table();
+            keep_alive.run();
+        })
+    }
+
+    /// No session joins before this returns, so whoever has a lease can rely on the chain table.
+    fn await_table(&self) {
+        let mut has_warned = false;
+        while let Err(error) = self.io.interruptibly(|deadline| self.io.chunks.wait_for_table(deadline))
+            && !self.sessions.is_stopped()
+            && self.io.chunks.format_level().check_known().is_ok()
+        {
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::error!("calls wait for the cluster: {error}");
+            }
+            std::thread::sleep(crate::interrupt::POLL_INTERVAL);
+        }
     }
 
     pub fn inode(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {

@@ -53,17 +53,13 @@ struct Server {
 }
 
 /// `role` is the value of `ROLE_VARIABLE`, and `settings` the text of the configuration file.
-pub fn run(mut config: Config, settings: String, role: &str) -> Result<()> {
+pub fn run(config: Config, settings: String, role: &str) -> Result<()> {
     let link = Link::open()?;
     exit_in_place_of_dumping_core()?;
-    if role == RESTART {
-        // Calls wait while the cluster cannot be reached, as they would have without the crash.
-        config.client.wait_seconds = u32::MAX;
-    }
     if role == REPLACEMENT {
         check_credentials_are_elsewhere(&config)?;
     }
-    let server = Server::start(config, settings, &link)?;
+    let server = Server::start(config, settings, role, &link)?;
     link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd()))?;
     loop {
         match link.events.recv()? {
@@ -93,7 +89,7 @@ fn check_credentials_are_elsewhere(config: &Config) -> Result<()> {
 }
 
 impl Server {
-    fn start(config: Config, settings: String, link: &Link) -> Result<Self> {
+    fn start(config: Config, settings: String, role: &str, link: &Link) -> Result<Self> {
         catena_wire::prioritise_connections();
         let call_bytes = (config.call_memory_mib as usize) << 20;
         let zero_copy_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
@@ -103,7 +99,9 @@ impl Server {
             );
         }
         Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
-        let prepared = Client::prepare(catena_client::Config { is_mount: true, ..config.client.clone() })
+        // After a crash, calls wait while the cluster cannot be reached, as they would have without the crash.
+        let prepare = if role == RESTART { Client::prepare_without_cluster } else { Client::prepare };
+        let prepared = prepare(catena_client::Config { is_mount: true, ..config.client.clone() })
             .context("cannot reach the cluster")?;
         let credentials = Credentials::load(&config.client.credentials)?;
         let options = MountOptions {

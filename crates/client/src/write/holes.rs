@@ -63,6 +63,8 @@ impl Core {
     /// Has meta set space aside for the holes in `range`. The drives free space in the background, so this waits for as
     /// long as their free space grows.
     fn preallocate(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
+        // A client that has started without the cluster does not yet know the free space.
+        inode.session.wait_until_connected()?;
         let began = Instant::now();
         let (mut most_free, mut grew_at) = (0, began);
         loop {

@@ -378,7 +378,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// What to keep doing while no process serves, which lasts for as long as the cluster cannot be reached.
+    /// What to keep doing while no process serves. A process of the previous release first waits for the cluster.
     fn release_dying_callers(&self, mount: &Mount) -> impl Fn() -> Result<()> + use<> {
         let (slots, device) = (self.slots.clone(), mount.device.clone());
         move || {

@@ -11,6 +11,8 @@
 //!   starts its threads   ◀─ Serve
 //!                            Serving ─▶
 //! ```
+//!
+//! A restart after a crash does not wait for the cluster.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
