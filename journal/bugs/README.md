@@ -56,6 +56,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
+| [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
@@ -111,6 +112,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`abandon` said that no file was affected when it could not ask a volume](lists-of-files-omitted-a-volume.md) | wrong answer |
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
+| [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |

@@ -9,10 +9,10 @@ chunk mixed two writes. On later kernels the same happens to calls of over 16 Mi
 
 **Fix.** A mount refuses to start if its kernel would split calls of up to 16 MiB, unless the operator sets `allow-split-calls`.
 
-For a synchronous append, the mount also reads the call's length from its caller. If the caller is hidden, it takes a full `O_APPEND` request to have a next part. The host then owns the file from the first part to
+For an append, the mount also reads the call's length from its caller. If the caller is hidden, it takes a full `O_APPEND` request to have a next part. The host then owns the file from the first part to
 the last, and a recall waits for that for up to 5 s. Still open, for calls of over 16 MiB and for shorter ones on a mount with that setting:
 
-- Asynchronous appends, and those that keep another host waiting for 5 s. A request does not say whether more of its call follow, so also: a hidden caller's append that uses
+- Asynchronous appends [that cannot be found](../../docs/semantics.md#ambiguous-writes-and-truncates), and any that keep another host waiting for 5 s. A request does not say whether more of its call follow, so also: a hidden caller's append that uses
   `RWF_APPEND` or pauses for a second, and a vector with so many segments that its first request is short, unless a visible caller uses `O_APPEND`.
 - Long appends through a descriptor whose earlier one was cut short by a bad address, or had its mount's process replaced. The mount miscounts their parts until a recall
   has waited 5 s for a part that does not come, or the file is opened again.

@@ -1,6 +1,8 @@
 """To tell appends from writes, the mount reads its callers' memory and tracks the kernel's size."""
 
+import contextlib
 import ctypes
+import errno
 import mmap
 import os
 import signal
@@ -29,7 +31,8 @@ from harness import (
 )
 
 RWF_NOAPPEND = 0x20
-IO_URING_SETUP, IORING_OFF_SQES = 425, 0x10000000
+IO_URING_SETUP, IORING_OFF_SQES, IORING_OP_WRITE = 425, 0x10000000, 23
+MAP_32BIT = 0x40
 
 
 def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab):
@@ -111,7 +114,11 @@ def test_appends_go_to_the_end_after_a_truncate_has_overtaken_an_asynchronous_wr
         os.unlink(here)
 
 
-def test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ring(lab):
+@pytest.mark.parametrize("has_ring", [False, True])
+def test_an_append_that_is_not_found_is_refused_once_only_if_its_process_has_a_ring(lab, has_ring):
+    def append():
+        return checked(libc.write(descriptor, data, 4))
+
     lab.up()
     here, there = lab.paths("file")
     ring = libc.syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
@@ -122,15 +129,18 @@ def test_an_append_that_is_not_found_is_not_refused_because_its_process_has_a_ri
     os.ftruncate(descriptor, 0)
     write_file(there, b"theirs", 0)
 
-    # The caller is in no system call, and waits as an io_uring worker does on older kernels.
+    # The caller waits in no system call. With a ring, the request could be an earlier `RWF_NOAPPEND` write.
     data = ctypes.create_string_buffer(b"ours")
-    with mmap.mmap(ring, PAGE, offset=IORING_OFF_SQES):
+    with mmap.mmap(ring, PAGE, offset=IORING_OFF_SQES) if has_ring else contextlib.nullcontext():
         (shown := lab.scratch / "syscall").write_text("-1 0x0 0x0\n")
         may_start = threading.Event()
-        caller = in_thread(lambda: may_start.wait() and checked(libc.write(descriptor, data, 4)))
+        caller = in_thread(lambda: may_start.wait() and append())
         lab.run("mount", "--bind", shown, f"/proc/{caller.pid}/syscall")
         may_start.set()
         outcome = caller.outcome()
+        if has_ring and isinstance(outcome, InterruptedError):
+            expect(read_file(there) == b"theirs", "the refused append has changed the file")
+            outcome = append()
     expect(outcome == 4 and read_file(there) == b"theirsours", f"the append gives {outcome!r}")
 
 
@@ -240,3 +250,137 @@ def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all
         found = read_file(path)
         expect(found == b"old" + record * (outcome == len(record)), f"{outcome!r} left {summary(found)}")
         os.unlink(path)
+
+
+def skip_without_noappend():
+    if isinstance(attempt(os.pwritev, os.memfd_create("probe"), [b"X"], 0, RWF_NOAPPEND), OSError):
+        pytest.skip("the kernel has no RWF_NOAPPEND")
+
+
+@pytest.mark.parametrize("case", ["fsync", "exec", "long append", "old entry in a ring"])
+def test_a_noappend_write_is_not_appended_whatever_its_thread_does_next(lab, case):
+    def submit():
+        entries = mmap.mmap(ring, PAGE, offset=IORING_OFF_SQES)
+        if case == "old entry in a ring":
+            address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+            struct.pack_into("B3xIQQI", entries, 0, IORING_OP_WRITE, descriptor, 0, address, length)
+        os.read(gate, 1)
+        write = AsyncIo(AsyncIo.WRITE, descriptor, buffer, 0, RWF_NOAPPEND)
+        if case == "exec":
+            os.execv("/bin/true", ["true"])
+        elif case == "fsync":
+            os.fsync(elsewhere)
+        elif record:
+            os.write(descriptor, record)
+        return write.wait()
+
+    skip_without_noappend()
+    lab.up()
+    ring = libc.syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
+    if ring < 0:
+        pytest.skip("io_uring is not allowed")
+    here, there = lab.paths("file")
+    length, record = (9 * MIB, b"r" * 10 * MIB) if case == "long append" else (1, b"")
+    buffer, old = mmap.mmap(-1, length), b"t" * (length + 5)
+    buffer[:] = b"X" * length
+    elsewhere = os.open(lab.path(1, "other"), os.O_WRONLY | os.O_CREAT)
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+    write_file(there, old, 0)
+    os.fstat(descriptor)
+    gate, opener = os.pipe()
+    caller = in_process(submit).settle()
+
+    # The caller is in its next call when the mount looks at it. Two of those calls wait for the other mount.
+    lab.signal(signal.SIGSTOP, "mount-0", *["mount-1"] * (case in ("fsync", "exec")))
+    os.write(opener, b"x")
+    caller.settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    caller.has_ended(seconds=2)
+    lab.signal(signal.SIGCONT, "mount-1")
+    assert caller.has_ended(seconds=60)
+    found = read_file(there)
+    expect(found in (old + record, buffer[:] + old[length:] + record), f"the file holds {summary(found)}")
+
+
+@pytest.mark.parametrize("flags", [0, RWF_NOAPPEND])
+def test_a_32_bit_call_appends_unless_it_asks_not_to(lab, flags):
+    def write():
+        # In the lowest 4 GiB: the code, a vector, and one byte to write.
+        memory = mmap.mmap(-1, PAGE, mmap.MAP_PRIVATE | MAP_32BIT, mmap.PROT_WRITE | mmap.PROT_EXEC)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        # `mov` to eax, ebx, ecx, edx, esi, edi and ebp, which are the number and the arguments of pwritev2.
+        registers = {0: 379, 3: descriptor, 1: address + 100, 2: 1, 6: 4, 7: 0, 5: flags}
+        moves = b"".join(struct.pack("<BI", 0xB8 + number, value) for number, value in registers.items())
+        push_rbx_rbp, int_0x80, pop_and_return = b"\x53\x55", b"\xcd\x80", b"\x5d\x5b\xc3"
+        memory.write((push_rbx_rbp + moves + int_0x80 + pop_and_return).ljust(100))
+        memory.write(struct.pack("<II", address + 108, 1) + b"X")
+        return ctypes.CFUNCTYPE(ctypes.c_int)(address)()
+
+    skip_without_noappend()
+    descriptor = os.memfd_create("probe")
+    if os.uname().machine != "x86_64" or in_process(write).outcome() != 1:
+        pytest.skip("the kernel takes no 32-bit calls")
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"head")
+    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
+    write_file(there, b"theirs", 4)
+    outcome, found = in_process(write).outcome(), read_file(there)
+    allowed = [(1, b"headXheirs"), (-errno.EINTR, b"headtheirs")] if flags else [(1, b"headtheirsX")]
+    expect((outcome, found) in allowed, f"{outcome!r} left {found}")
+
+
+@pytest.mark.parametrize("caller", ["O_APPEND", "RWF_APPEND", "hidden O_APPEND"])
+def test_a_long_asynchronous_append_to_a_shared_file_is_stored_in_order(lab, caller):
+    lab.up(hidden_callers="hidden" in caller)
+    mode, flags = (os.O_APPEND, 0) if "O_APPEND" in caller else (0, os.RWF_APPEND)
+    record = os.urandom(8 * CHUNK + 4)
+    for number in range(5):
+        here, there = lab.paths(f"file-{number}")
+        descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | mode)
+        write_file(there, b"theirs", 0)
+        outcome = attempt(lambda it=descriptor: AsyncIo.write(it, record, 0, flags).wait(), seconds=60)
+        found = read_file(there)
+        expect(found.startswith(b"theirs"), f"{outcome!r} left {summary(found)}")
+        expect(outcome == len(record) and found == b"theirs" + record, f"{outcome!r} left {summary(found)}")
+        os.close(descriptor)
+        os.unlink(here)
+
+
+def test_a_long_asynchronous_append_that_fails_in_part_does_not_erase_another_hosts_bytes(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_APPEND)
+    write_file(there, b"theirs", 0)
+    # Only one request fits. When the other has failed, the kernel truncates the file to its remembered size.
+    lab.admin("quota", "--bytes", "24M")
+    outcome = attempt(lambda: AsyncIo.write(descriptor, b"x" * 8 * CHUNK, 0).wait(), seconds=60)
+    assert isinstance(outcome, OSError), outcome
+    found = read_file(there)
+    expect(found.startswith(b"theirs"), f"{outcome!r} left {summary(found)}")
+    os.pwritev(descriptor, [b"next"], 0, os.RWF_APPEND)
+    expect(read_file(there) == found + b"next", "the next append is not at the end")
+
+
+def test_each_part_of_a_long_vector_is_found_to_be_an_append(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT)
+    # After a truncate, the mount cannot tell from the offset that the caller waits.
+    os.ftruncate(descriptor, 100 * MIB)
+    os.ftruncate(descriptor, 0)
+    write_file(there, b"theirs", 0)
+    segments = [os.urandom(70_001) for _ in range(800)]
+    outcome = attempt(os.pwritev, descriptor, segments, 0, os.RWF_APPEND, seconds=60)
+    found = read_file(there)
+    expect(found == b"".join([b"theirs", *segments]), f"{outcome!r} left {summary(found)}")
+
+
+def test_a_hidden_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
+    skip_without_noappend()
+    lab.up(hidden_callers=True)
+    write_file(path := lab.path(0, "file"), b"head")
+    outcome = attempt(os.pwritev, os.open(path, os.O_WRONLY | os.O_APPEND), [b"X"], 20 * MIB, RWF_NOAPPEND)
+    found = read_file(path)
+    expected = b"head".ljust(20 * MIB, b"\0") + b"X" if outcome == 1 else b"head"
+    expect(found == expected, f"{outcome!r} left {summary(found)}")

@@ -262,7 +262,7 @@ impl Adapter {
             let may_go_on = u64::from(request.size) >= self.device.min_part_bytes();
             _long_append = self.write_or_refuse(
                 node,
-                Received { header, request, bytes, may_go_on },
+                Received { header, request, bytes, may_go_on, max_pages: self.device.max_request_pages() },
                 write_options,
                 &is_ambiguous,
             )?;
@@ -288,12 +288,19 @@ impl Adapter {
         write_options: WriteOptions,
         is_ambiguous: &Cell<bool>,
     ) -> Result<Option<Arc<()>>> {
-        let Received { header, request, bytes, may_go_on } = write;
+        let Received { header, request, bytes, may_go_on, .. } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
-        let (expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
+        let (mut expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
         let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
-        let mut long_append = None;
+        // The parts of an asynchronous append are served side by side, so each waits for the one before it.
+        let is_append = || found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append);
+        if expected_size.is_some_and(|size| size != offset) && is_append() {
+            expected_size = self.files.await_earlier_parts(node, offset).then_some(offset);
+            if expected_size.is_none() && found.is_some() {
+                return Err(Errno::IO);
+            }
+        }
         // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be found to
         // confirm that, the write fails as on a kernel without the flag.
         if write.has_o_append() && expected_size.is_none() && found.is_none() {
@@ -302,12 +309,12 @@ impl Adapter {
         let is_full = u64::from(request.size) >= self.device.full_part_bytes();
         let may_be_part =
             if write.has_o_append() { may_go_on } else { is_full && expected_size == Some(offset) };
-        if may_be_part {
+        let keep_append_whole = || {
             let part = AppendPart { thread: header.pid, bytes: request.size.into(), is_full };
             let call_bytes =
                 || write.append_length(&self.inspections).or((!write.has_o_append()).then_some(0));
-            long_append = self.client.keep_append_whole(handle, part, call_bytes).errno()?;
-        }
+            if may_be_part { self.client.keep_append_whole(handle, part, call_bytes) } else { Ok(None) }
+        };
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {
             None if write.has_o_append() && self.files.may_be_awaited_append(node, offset) => {
@@ -322,7 +329,19 @@ impl Adapter {
         });
         let expected_size = if write.has_o_append() { Some(offset) } else { expected_size };
         let kernel_offset = KernelOffset { offset, expected_size, write_kind: &|| *write_kind };
-        let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
+        let count = |change| {
+            if may_go_on {
+                self.files.long_writes(node, |long| {
+                    long.in_progress = long.in_progress.saturating_add_signed(change)
+                });
+            }
+        };
+        count(1);
+        let outcome = keep_append_whole().and_then(|long_append| {
+            self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).map(|()| long_append)
+        });
+        count(-1);
+        let outcome = outcome.errno();
         if is_ambiguous.get() {
             self.files.end_change();
             // With the true size in the kernel, the next append comes at another offset than a plain write.
@@ -333,7 +352,7 @@ impl Adapter {
                 return Err(AMBIGUOUS);
             }
         }
-        outcome.map(|()| long_append)
+        outcome
     }
 
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {

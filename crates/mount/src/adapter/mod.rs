@@ -186,7 +186,8 @@ impl Adapter {
                     unsent.into_iter().for_each(reply);
                     Ok(None)
                 };
-                return self.files.resize(node, serve);
+                let note_failure = |_: &Errno| self.files.note_failed_write(node, transfer.size.into());
+                return self.files.resize(node, serve).inspect_err(note_failure);
             }
             opcode::COPY_FILE_RANGE => {
                 let copy: CopyFileRangeIn = arguments.take()?;

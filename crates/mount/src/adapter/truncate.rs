@@ -5,6 +5,11 @@
 //! bad no other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless
 //! it changes nothing or the caller is seen to be in `ftruncate`. An application retries after the refusal, and the
 //! kernel does not.
+//!
+//! If one part of a long write fails, the kernel's size stays as it was, although the other parts have been counted in the
+//! mount's record of it. So after such a failure, a truncate to any size may be the kernel's.
+
+use std::mem::take;
 
 use catena_client::{AttributeChanges, InodeId, NewTime};
 use rustix::io::Result;
@@ -21,7 +26,10 @@ impl Adapter {
         header: InHeader,
         changes: AttributeChanges,
     ) -> Result<AttributeChanges> {
-        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, size)) else {
+        let may_follow_failed_part =
+            self.files.long_writes(node, |long| take(&mut long.has_come) & take(&mut long.has_failure));
+        let may_be_kernels = |&size: &u64| may_follow_failed_part || self.files.may_have_had_size(node, size);
+        let Some(size) = changes.size.filter(may_be_kernels) else {
             return Ok(changes);
         };
         if self.inspections.run(header, move || Some(is_in_ftruncate(header))) == Some(true) {

@@ -92,8 +92,7 @@ pub fn is_gone(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
 }
 
-/// Whether the thread may be waiting for the answer to a request. It is blocked during an asynchronous write that extends
-/// a file. Older kernels make one without `O_DIRECT` synchronous, and only the function in which it sleeps shows that.
+/// Whether the thread may be waiting for the answer to a request. Only the function in which it sleeps shows that.
 pub fn may_await_answer(thread: u32) -> bool {
     const LOOKS: usize = 20;
     // The function is "0" if the kernel hides it, but also if the thread has just woken.
@@ -139,8 +138,10 @@ pub enum SystemCall {
         list_address: u64,
         count: u64,
     },
-    /// It waits for the writes that have been submitted.
-    IoDestroy,
+    /// `io_destroy`, `io_uring_enter` or `execve`, in which a thread can wait for a ring that is not mapped.
+    OnRing,
+    /// It is in no call, and goes on running.
+    Computing,
     Truncate {
         descriptor: u32,
     },
@@ -192,7 +193,7 @@ fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
         match first_run_time {
             None => first_run_time = Some(run_time),
             Some(first) if run_time.saturating_sub(first) > MAX_RUN_TIME_BEFORE_SLEEP => {
-                return Poll::Ready(Some(SystemCall::Other));
+                return Poll::Ready(Some(SystemCall::Computing));
             }
             Some(_) => std::thread::sleep(pause),
         }
@@ -259,7 +260,15 @@ fn parse_call(line: &str) -> Option<SystemCall> {
             write(descriptor, Source::Vector { address, count }, offset, flags)
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
-        (libc::SYS_io_destroy, _) => SystemCall::IoDestroy,
+        // The `pwritev2` of a 32-bit process, which no other call has the number of. Only its flags are read.
+        #[cfg(target_arch = "x86_64")]
+        (379, &[_, _, _, _, _, flags, ..]) if flags as i32 & libc::RWF_NOAPPEND != 0 => {
+            let source = Source::Buffer { address: 0, length: 0 };
+            SystemCall::Write(CallerWrite { descriptor: None, offset: None, flags: flags as i32, source })
+        }
+        (libc::SYS_io_destroy | libc::SYS_io_uring_enter | libc::SYS_execve | libc::SYS_execveat, _) => {
+            SystemCall::OnRing
+        }
         (libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _) => SystemCall::Splice,
         (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
         (libc::SYS_fcntl, &[_, command, ..]) if command as i32 == libc::F_SETLKW => {

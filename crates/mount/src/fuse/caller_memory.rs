@@ -11,12 +11,15 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::MAX_DATA_BYTES;
 use super::caller::{self, SystemCall};
 
 const MAX_BLOCKS: u64 = 4096;
 /// The largest ring has 32,768 entries of 128 bytes.
 const MAX_RING_BYTES: u64 = 4 << 20;
 const MAX_RINGS: usize = 1024;
+/// The longest write that Linux makes has fewer, unless its segments are tiny.
+const MAX_REQUESTS: usize = 4096;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
 const RING_ENTRIES_OFFSET: &str = "10000000";
 
@@ -149,9 +152,40 @@ impl CallerMemory {
 
     /// Whether the process has mapped a ring, of io_uring or of `io_setup`, or is exiting and has no mappings left.
     pub fn may_have_asynchronous_writes(&self) -> bool {
+        self.may_map(|line| is_aio_ring(line) || ring_in(line).is_some())
+    }
+
+    /// The same, for `io_setup` alone.
+    pub fn may_use_io_submit(&self) -> bool {
+        self.may_map(is_aio_ring)
+    }
+
+    fn may_map(&self, is_wanted: impl Fn(&str) -> bool) -> bool {
         let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).unwrap_or_default();
-        let is_ring = |line: &str| line.ends_with("/[aio] (deleted)") || ring_in(line).is_some();
-        maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_ring)
+        maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_wanted)
+    }
+
+    /// The bytes of `write` that each of its requests holds. The kernel ends one at `max_pages` pages or
+    /// [`MAX_DATA_BYTES`].
+    pub fn requests(&self, write: &CallerWrite, max_pages: usize) -> Vec<Range<u64>> {
+        let (page, max_pages, max_bytes) = (page_size() as u64, max_pages as u64, MAX_DATA_BYTES as u64);
+        let (mut requests, mut current, mut pages) = (Vec::new(), 0..0, 0);
+        for [mut address, mut length] in self.parts(write.source).unwrap_or_default() {
+            while length > 0 && requests.len() < MAX_REQUESTS {
+                let room = ((max_pages - pages) * page - address % page)
+                    .min(current.start + max_bytes - current.end);
+                let taken = length.min(room);
+                pages += (address % page + taken).div_ceil(page);
+                (address, length, current.end) =
+                    (address.wrapping_add(taken), length - taken, current.end + taken);
+                if pages == max_pages || current.end - current.start == max_bytes {
+                    requests.push(current.clone());
+                    (current.start, pages) = (current.end, 0);
+                }
+            }
+        }
+        requests.extend((!current.is_empty()).then_some(current));
+        requests
     }
 
     pub fn is_to(&self, write: &CallerWrite, inode: u64) -> bool {
@@ -263,6 +297,10 @@ fn mapping_in(line: &str, device: &str) -> Option<(Range<u64>, u64)> {
     let (start, end) = addresses.split_once('-').filter(|_| rights.ends_with('s') && its_device == device)?;
     let address = |text| u64::from_str_radix(text, 16).ok();
     Some((address(start)?..address(end)?, inode.parse().ok()?))
+}
+
+fn is_aio_ring(line: &str) -> bool {
+    line.ends_with("/[aio] (deleted)")
 }
 
 /// Where a ring's submission entries start and end, if a line of `/proc/PID/maps` is about them.

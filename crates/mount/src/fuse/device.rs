@@ -148,6 +148,10 @@ impl Device {
         (self.negotiated.max_request_pages / 2 * page_size()) as u64
     }
 
+    pub fn max_request_pages(&self) -> usize {
+        self.negotiated.max_request_pages
+    }
+
     /// The least that a request holds when the kernel has filled it from a single buffer.
     pub fn full_part_bytes(&self) -> u64 {
         (self.negotiated.max_request_pages.saturating_sub(1) * page_size()) as u64

@@ -38,6 +38,8 @@ pub struct KernelFile {
     pub sizes: Sizes,
     #[serde(skip)]
     pub refusals: Refusals,
+    #[serde(skip)]
+    pub long_writes: LongWrites,
     /// Counts the times that `min_size` fell.
     #[serde(skip)]
     pub shrinks: u64,
@@ -69,6 +71,17 @@ pub struct KernelFile {
     pub write_backs_begun: u64,
     #[serde(skip)]
     pub write_backs_ended: u64,
+}
+
+/// The requests that are long enough for the kernel to have split their call after them.
+#[derive(Clone, Default)]
+pub struct LongWrites {
+    /// How many are being written.
+    pub in_progress: u32,
+    /// One may have come since the last `ftruncate`.
+    pub has_come: bool,
+    /// A request of any length has failed since then.
+    pub has_failure: bool,
 }
 
 impl KernelFile {
@@ -180,6 +193,7 @@ impl SavedFile {
                 // The time of the last write is not saved.
                 state.written_at = Some(now);
                 state.may_exceed_latest = true;
+                state.long_writes.has_come = true;
                 (node, Box::new(Self { state, resizing: None, saved }))
             })?;
         let mut files = HashMap::with_capacity(count);

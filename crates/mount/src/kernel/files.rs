@@ -23,7 +23,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::file::{KernelFile, SavedFile};
+use super::file::{KernelFile, LongWrites, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
 use super::read_buffers::ReadBuffers;
@@ -146,7 +146,8 @@ impl Files {
     pub fn check_write(&self, node: u64, request: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
         let Some(file) = table.get_mut(&node) else { return (Some(write.start), false) };
-        file.narrow(|KernelFile { sizes, refusals, latest_write, .. }| {
+        file.narrow(|KernelFile { sizes, refusals, latest_write, long_writes, .. }| {
+            long_writes.has_come |= write.end - write.start >= self.device.min_part_bytes();
             *latest_write = request.max(*latest_write);
             let expected_size = sizes.check_write(write, self.device.min_part_bytes());
             let overtaken_size = refusals.was_possible_for(write.start, request).then_some(write.start);
@@ -156,6 +157,36 @@ impl Files {
 
     pub fn may_be_awaited_append(&self, node: u64, offset: u64) -> bool {
         self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_be_awaited_append(offset))
+    }
+
+    /// Waits until the kernel's size may be `offset`, as it is once the earlier parts of an append have been answered.
+    /// Returns false if none seems to be coming.
+    pub fn await_earlier_parts(&self, node: u64, offset: u64) -> bool {
+        /// The kernel sends the parts in order, but another thread may still be receiving an earlier one.
+        const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
+        const POLL_INTERVAL: Duration = Duration::from_millis(2);
+        let mut busy_at = Instant::now();
+        while !self.may_have_had_size(node, offset) {
+            if self.long_writes(node, |long| long.in_progress > 0) {
+                busy_at = Instant::now();
+            } else if busy_at.elapsed() > MAX_IDLE_TIME {
+                return false;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        true
+    }
+
+    pub fn note_failed_write(&self, node: u64, bytes: u64) {
+        self.long_writes(node, |long| {
+            long.has_failure = true;
+            long.has_come |= bytes >= self.device.min_part_bytes();
+        });
+    }
+
+    pub fn long_writes<T: Default>(&self, node: u64, change: impl FnOnce(&mut LongWrites) -> T) -> T {
+        let mut table = self.table.lock();
+        table.get_mut(&node).map(|file| file.narrow(|file| change(&mut file.long_writes))).unwrap_or_default()
     }
 
     /// For a write whose caller could not be inspected: see [`super::refusals::Refusals::take`].

@@ -4,18 +4,34 @@
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if the file has another size, unless the caller's own
 //! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 //!
-//! On a descriptor with `O_APPEND`, a write whose request is not found is taken for an append, unless there is a sign of
-//! `RWF_NOAPPEND`. One sign is that its caller does not wait: the kernel makes every write that extends a file synchronous.
-//! Another is an offset that the kernel's size had passed before the caller can have got the inode lock.
+//! On a descriptor with `O_APPEND`, a write whose request is not found is an append only if its caller has no way to make
+//! asynchronous writes, and waits in a call without `RWF_NOAPPEND`. A hidden caller's write is taken for one, unless the
+//! kernel's size had passed its offset before the caller can have got the inode lock.
 
+use std::io::IoSlice;
+use std::sync::LazyLock;
 use std::task::Poll;
 
 use catena_client::WriteKind;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::fuse::Inspections;
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::{CallerMemory, CallerWrite};
+
+/// How often to look for the call of a thread that must be waiting, and yet seems to compute.
+const MAX_LOOKS: usize = 100;
+/// Enough of a long request to tell which of the caller's writes it belongs to.
+const SAMPLE_BYTES: usize = 4096;
+
+/// Linux has had the flag since 6.9.
+static KERNEL_HAS_NOAPPEND: LazyLock<bool> = LazyLock::new(|| {
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    let write = |file| pwritev2(file, &[IoSlice::new(&[0])], 0, flags);
+    memfd_create("probe", MemfdFlags::CLOEXEC).and_then(write) != Err(Errno::OPNOTSUPP)
+});
 
 /// A write as the kernel sent it.
 #[derive(Clone, Copy)]
@@ -25,23 +41,32 @@ pub struct Received<'request> {
     pub bytes: &'request [u8],
     /// The kernel may have split the caller's write after this request.
     pub may_go_on: bool,
+    /// The most pages of the caller's memory that one request holds.
+    pub max_pages: usize,
 }
 
 impl Received<'_> {
-    /// `None` if the caller's request cannot be found, and [`WriteKind::Unknown`] if besides it may have `RWF_NOAPPEND`.
+    /// `None` if the caller's request cannot be found. With `O_APPEND`, that is [`WriteKind::Unknown`] unless the caller is hidden.
     /// `caller_waits` says that the kernel keeps the calling thread until this write is answered.
     ///
     /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
     /// needs. So the thread that must answer the write does not even ask for such a caller's system call itself.
     pub fn write_kind(self, inspections: &Inspections, caller_waits: bool) -> Option<WriteKind> {
         let (Self { header, .. }, without_bytes) = (self, self.without_bytes());
+        if self.has_o_append() && !*KERNEL_HAS_NOAPPEND {
+            return Some(WriteKind::Append);
+        }
         let may_look = caller_waits || caller::is_in_other_namespace(header.pid);
         let call = match may_look.then(|| caller::system_call_if_prompt(header.pid)) {
-            Some(Poll::Ready(call)) => call,
-            _ => inspections.run(header, move || caller::system_call(header.pid)),
+            Some(Poll::Ready(call)) if call != Some(SystemCall::Computing) => Some(call),
+            _ => inspections.run(header, move || Some(find_call(header.pid, caller_waits))),
         };
-        let in_doubt = |is_so: bool| (is_so && self.has_o_append()).then_some(WriteKind::Unknown);
-        let Some(call) = call else { return in_doubt(caller::is_gone(header.pid)) };
+        let in_doubt = self.has_o_append().then_some(WriteKind::Unknown);
+        let call = match call {
+            Some(Some(call)) => call,
+            Some(None) if !caller::is_gone(header.pid) => return None,
+            _ => return in_doubt,
+        };
         // The usual cases, which need no copy of the bytes.
         if let SystemCall::Write(write) = call {
             if !self.is_append(&write) {
@@ -50,35 +75,42 @@ impl Received<'_> {
                 };
                 match inspections.run(header, move || Some(plain())) {
                     Some(None) => {}
-                    found => return found.flatten().or(in_doubt(true)),
+                    found => return found.flatten().or(in_doubt),
                 }
             } else if self.has_o_append() && caller_waits && !caller::is_io_uring_worker(header.pid) {
                 return Some(WriteKind::Append);
             }
         }
         let bytes = self.bytes.to_vec();
-        let find =
-            move || Some(Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits));
-        inspections
-            .run(header, find)
-            .unwrap_or(in_doubt(matches!(call, SystemCall::Write(write) if !self.is_append(&write))))
+        let find = move || Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits);
+        inspections.run(header, find).or(in_doubt)
     }
 
     fn without_bytes(self) -> Received<'static> {
-        Received { header: self.header, request: self.request, bytes: &[], may_go_on: self.may_go_on }
+        let Self { header, request, may_go_on, max_pages, .. } = self;
+        Received { header, request, bytes: &[], may_go_on, max_pages }
     }
 
-    /// The length of the caller's synchronous append, or 0 if it is in another call. `None` if it cannot be inspected.
+    /// The length of the append that begins with this request, or 0 if the caller is making none. `None` if it cannot be
+    /// inspected.
     pub fn append_length(self, inspections: &Inspections) -> Option<u64> {
         let (header, without_bytes) = (self.header, self.without_bytes());
         if caller::is_in_other_namespace(header.pid) {
             return None;
         }
+        let sample = self.bytes[..self.bytes.len().min(SAMPLE_BYTES)].to_vec();
         inspections.run(header, move || {
-            let SystemCall::Write(write) = caller::system_call(header.pid)? else { return Some(0) };
-            let is_this_append = without_bytes.is_append(&write)
-                && caller::position_in(header.pid, write.descriptor?, header.node).is_some();
-            if is_this_append { CallerMemory::new(header.pid).length(&write) } else { Some(0) }
+            let (call, memory) = (caller::system_call(header.pid)?, CallerMemory::new(header.pid));
+            let mut writes = without_bytes.queue(&memory, call);
+            writes.retain(|write| memory.holds(write, 0, &sample));
+            if let SystemCall::Write(write) = call
+                && !caller::is_io_uring_worker(header.pid)
+            {
+                writes = vec![write];
+            }
+            writes.retain(|write| without_bytes.is_append(write) && memory.is_to(write, header.node));
+            // A length that is too large would make a recall wait for parts that never come.
+            writes.iter().map(|write| memory.length(write)).min().unwrap_or(Some(0))
         })
     }
 
@@ -92,55 +124,48 @@ impl Received<'_> {
 
     fn find_in_memory(self, call: SystemCall, caller_waits: bool) -> Option<WriteKind> {
         let memory = CallerMemory::new(self.header.pid);
-        let queue = match call {
-            SystemCall::Write(write)
-                if let found @ Some(_) = self.classify_sync_write(&memory, write, caller_waits) =>
-            {
-                return found;
-            }
+        if let SystemCall::Write(write) = call
+            && let found @ Some(_) = self.classify_sync_write(&memory, write, caller_waits)
+        {
+            return found;
+        }
+        self.classify_queued_write(&memory, &self.queue(&memory, call))
+            .or_else(|| self.is_unseen_append(&memory, call).then_some(WriteKind::Append))
+    }
+
+    /// The asynchronous writes among which this request may be.
+    fn queue(self, memory: &CallerMemory, call: SystemCall) -> Vec<CallerWrite> {
+        match call {
+            _ if caller::is_io_uring_worker(self.header.pid) => memory.in_rings(),
             SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok(),
+            // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer.
+            _ if memory.may_use_io_submit() => None,
             _ => memory.in_rings(),
-        };
-        self.classify_queued_write(&memory, queue.as_deref().unwrap_or_default()).or_else(|| {
-            let is_in_doubt = self.has_o_append()
-                && (self.shows_noappend(&memory, call, queue.as_deref().unwrap_or_default())
-                    || !caller_waits && self.was_left_to_finish(&memory, call, queue.as_deref()));
-            is_in_doubt.then_some(WriteKind::Unknown)
-        })
+        }
+        .unwrap_or_default()
     }
 
-    /// Whether the caller uses `RWF_NOAPPEND` on this file.
-    fn shows_noappend(self, memory: &CallerMemory, call: SystemCall, queue: &[CallerWrite]) -> bool {
-        let is_noappend = |write: &CallerWrite| write.flags & libc::RWF_NOAPPEND != 0;
-        matches!(call, SystemCall::Write(write) if is_noappend(&write))
-            || queue.iter().any(|write| is_noappend(write) && memory.is_to(write, self.header.node))
-    }
-
-    /// For a write that has not been found: whether its thread has submitted it, and gone on to something else.
-    fn was_left_to_finish(
-        self,
-        memory: &CallerMemory,
-        call: SystemCall,
-        queue: Option<&[CallerWrite]>,
-    ) -> bool {
-        // The parts of a long append are not found, and nor is a write whose entry in a ring has been reused.
-        let may_wait = match (call, queue) {
-            (SystemCall::IoSubmit { .. }, Some(writes)) => writes.iter().any(|write| {
-                memory.length(write).is_some_and(|length| self.may_be_part(memory, write, length))
-                    && memory.is_to(write, self.header.node)
-            }),
-            (_, Some(_)) => caller::may_await_answer(self.header.pid),
+    /// For the synchronous appends that are not found, such as a 32-bit process's, or one through another file system.
+    fn is_unseen_append(self, memory: &CallerMemory, call: SystemCall) -> bool {
+        let thread = self.header.pid;
+        let may_be_appending = || match call {
+            SystemCall::Write(write) => self.is_append(&write),
+            SystemCall::Other => caller::may_await_answer(thread),
             _ => false,
         };
-        // Nor is a synchronous write of a 32-bit process, or one through another file system.
-        !may_wait && (call == SystemCall::IoDestroy || memory.may_have_asynchronous_writes())
+        self.has_o_append()
+            && !caller::is_io_uring_worker(thread)
+            && !memory.may_have_asynchronous_writes()
+            && may_be_appending()
     }
 
-    /// Whether this request can be all or part of `write`, which has `length` bytes.
-    fn may_be_part(self, memory: &CallerMemory, write: &CallerWrite, length: u64) -> bool {
-        let Some(others) = length.checked_sub(self.bytes.len() as u64) else { return false };
-        (self.may_go_on && others > 0)
-            || [0, others].into_iter().any(|it| memory.holds(write, it, self.bytes))
+    /// Whether this request is all of `write`, or one of the parts into which the kernel splits it.
+    fn is_part_of(self, memory: &CallerMemory, write: &CallerWrite) -> bool {
+        let sample = &self.bytes[..self.bytes.len().min(SAMPLE_BYTES)];
+        memory.requests(write, self.max_pages).into_iter().any(|part| {
+            part.end - part.start == self.bytes.len() as u64
+                && [sample, self.bytes].into_iter().all(|bytes| memory.holds(write, part.start, bytes))
+        })
     }
 
     /// The thread is in a synchronous write. Unless `caller_waits`, this request may still be an asynchronous one that it
@@ -155,25 +180,24 @@ impl Received<'_> {
         let position = caller::position_in(thread, write.descriptor?, self.header.node)?;
         let length = memory.length(&write).filter(|_| !caller::is_io_uring_worker(thread))?;
         if self.is_append(&write) {
-            // The kernel sends the parts of a long call one after the other.
-            let fits = (caller_waits && length > self.bytes.len() as u64)
-                || self.may_be_part(memory, &write, length);
+            let fits = (caller_waits && length > self.bytes.len() as u64) || self.is_part_of(memory, &write);
             return fits.then_some(WriteKind::Append);
         }
         let skipped = self.request.offset.checked_sub(write.offset.unwrap_or(position))?;
         (skipped < length).then_some(WriteKind::Offset)
     }
 
-    /// A ring's entry can outlast its write or be reused before it, so only one with the very same bytes counts. The
-    /// parts of a long append come in any order, so none of them can be put at the end.
+    /// A ring's entry can outlast its write or be reused before it, so only one with the very same bytes counts.
     fn classify_queued_write(self, memory: &CallerMemory, queue: &[CallerWrite]) -> Option<WriteKind> {
         let fits = |write: &CallerWrite| {
-            let skipped = match write.offset {
-                Some(start) if !self.is_append(write) => self.request.offset.checked_sub(start),
-                _ => (memory.length(write) == Some(self.bytes.len() as u64)).then_some(0),
+            let has_bytes = match write.offset {
+                Some(start) if !self.is_append(write) => {
+                    let skipped = self.request.offset.checked_sub(start);
+                    skipped.is_some_and(|skipped| memory.holds(write, skipped, self.bytes))
+                }
+                _ => self.is_part_of(memory, write),
             };
-            skipped.is_some_and(|skipped| memory.holds(write, skipped, self.bytes))
-                && memory.is_to(write, self.header.node)
+            has_bytes && memory.is_to(write, self.header.node)
         };
         let any_fits = |appends| queue.iter().any(|write| self.is_append(write) == appends && fits(write));
         match (any_fits(true), any_fits(false)) {
@@ -182,4 +206,12 @@ impl Received<'_> {
             _ => None,
         }
     }
+}
+
+/// As [`caller::system_call`]. A thread that can only be on its way to sleep gets more time.
+fn find_call(thread: u32, caller_waits: bool) -> Option<SystemCall> {
+    let must_sleep = || caller_waits || !CallerMemory::new(thread).may_have_asynchronous_writes();
+    let mut looks = (0..MAX_LOOKS).map(|_| caller::system_call(thread));
+    let computing = Some(SystemCall::Computing);
+    looks.find(|&call| call != computing || !must_sleep()).unwrap_or(computing)
 }
