@@ -31,6 +31,7 @@ impl Volume {
         if let Err(error) = self.admit(client, join_serial) {
             return self.reply_when_durable(ticket, Err(error));
         }
+        let abandons = releases.iter().any(|release| release.abandon);
         releases.into_iter().for_each(|release| self.release(client, release));
         if withdraw {
             self.withdraw(client, sequence, &operation);
@@ -39,7 +40,8 @@ impl Volume {
         let session = self.session(client);
         session.forget_calls_below(oldest_in_flight);
         match operation {
-            // These unblock others, so they are never refused.
+            // These unblock others, so they are never refused. An owner repeats its release until the loss is durable.
+            Operation::Release if abandons => self.reply_when_durable(ticket, Ok(Reply::Done)),
             Operation::Release => self.reply(ticket, Ok(Reply::Done)),
             Operation::ReportSize { inode, query, size_and_time: status } => {
                 self.report(client, inode, query, status);

@@ -258,3 +258,34 @@ fn a_large_append_that_had_not_returned_is_no_dropped_write() {
     expire(&mut rig, A);
     assert!(!has_dropped_writes(&mut rig, inode));
 }
+
+/// An owner whose commit was refused. Once answered, it would give the next leader an ordinary release.
+#[test]
+fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know() {
+    for store_is_up in [false, true] {
+        let mut rig = rig_that_stores_sync_states();
+        let info = rig.make_owned(A, "checkpoint");
+        let (inode, epoch) = (info.inode, info.grant.unwrap().0.epoch().unwrap());
+        rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+        rig.store_is_up = store_is_up;
+        let release = Release {
+            inode,
+            serial: Serial(u64::MAX),
+            names: false,
+            mode: true,
+            forget: false,
+            abandon: true,
+            follows: false,
+            writer_report: 0,
+        };
+        let ticket = rig.post_call(A, 0, vec![release], Operation::Release);
+        let is_answered = rig.answer(ticket).is_some();
+        rig.fail_over();
+        [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+        if !is_answered {
+            rig.release(A, release);
+        }
+        rig.pass(4 * TICK);
+        assert!(has_dropped_writes(&mut rig, inode), "{store_is_up}");
+    }
+}
