@@ -526,6 +526,23 @@ def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     expect(read_file(there) == b"new", f"the file has {read_file(there)}")
 
 
+@pytest.mark.parametrize("again", [fcntl.LOCK_EX, fcntl.LOCK_EX | fcntl.LOCK_NB])
+def test_a_holder_that_asks_for_its_flock_again_still_learns_that_it_has_lost_it(lab, again):
+    lab.up()
+    write_file(lab.path(0, "file"), b"old")
+    old, new = os.open(lab.path(0, "file"), os.O_RDWR), os.open(lab.path(1, "file"), os.O_RDWR)
+    fcntl.flock(old, fcntl.LOCK_EX)
+    lab.do("cut", "mount-0")
+    asking = in_thread(fcntl.flock, old, again).settle()
+    fcntl.flock(new, fcntl.LOCK_EX)
+    os.pwrite(new, b"new", 0)
+    os.close(new)
+    lab.do("heal", "mount-0")
+    assert asking.has_ended(60)
+    late = attempt(os.pwrite, old, b"late", 0)
+    expect(isinstance(late, OSError), "the holder writes as if nobody else had had the lock")
+
+
 def lose_locks(lab, *names):
     """The second host takes the first's locks, and writes to all but `empty`. Returns the old descriptors."""
     lab.up()

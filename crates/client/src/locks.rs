@@ -38,14 +38,18 @@ impl Client {
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
         let is_sole_thread = LazyCell::new(is_sole_thread);
         loop {
-            let closes = prepare_to_ask(inode, handle, &lock)?;
+            let (closes, has_flock) = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
             match inode.session.call(Operation::Lock {
                 inode: inode.id,
                 lock: lock.into(),
-                wait,
+                wait: wait && !has_flock,
                 detect_deadlock,
             }) {
+                // Meta drops an `flock` lock whose conversion waits. Until then it is claimed, so that its loss is noticed.
+                Err(error) if wait && has_flock && error.is(meta::Error::WouldBlock) => {
+                    inode.state.lock().locks.before_asking(handle, &Lock { kind: LockKind::Unlock, ..lock })
+                }
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => {
                     _turn = None;
                     detect_deadlock = lock.family == LockFamily::Posix && *is_sole_thread;
@@ -153,8 +157,8 @@ impl Core {
 }
 
 /// Waits for the unlocks in flight, which could undo this lock or conflict with it. Returns the holder's count of
-/// closes.
-fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
+/// closes, and whether it is asking to change or renew an `flock` lock.
+fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<(u64, bool)> {
     let mut state = inode.state.lock();
     let awaited = [&state.locks.unlocking[..], &[(lock.family, lock.owner)]].concat();
     inode.wait_while(&mut state, |state| {
@@ -162,7 +166,7 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
     })?;
     state.locks.before_asking(handle, lock);
     state.try_save_holder((lock.family, lock.owner))?;
-    Ok(state.locks.closes(lock))
+    Ok((state.locks.closes(lock), lock.family == LockFamily::Flock && state.locks.is_holder(lock)))
 }
 
 /// The right to ask meta again for a lock that was not free. Thousands of callers may wait for one lock, and if all of

@@ -201,8 +201,7 @@ impl HeldLocks {
     pub fn before_asking(&mut self, handle: Handle, lock: &Lock) {
         let holding = self.holding(lock);
         holding.handles.entry(handle).or_default();
-        // Converting an `flock` lock may drop it first.
-        if lock.kind == LockKind::Unlock || lock.family == LockFamily::Flock {
+        if lock.kind == LockKind::Unlock {
             holding.subtract(lock);
         }
     }
