@@ -76,6 +76,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
+| [A descriptor's `fsync` succeeded over writes that were dropped while it was open](open-descriptor-missed-a-loss.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
@@ -89,6 +90,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
+| [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |

@@ -117,7 +117,7 @@ class File(io.BufferedIOBase):
         only_reads = self._flags & os.O_ACCMODE == os.O_RDONLY
         session = client._reading_session() if only_reads else client._session()
         handle = self._handles.here().fill(lambda: session.open(path, self._flags))
-        self._inode = handle.inode
+        self._inode, self._known_loss = handle.inode, handle.known_loss()
         self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
         self._lines, self._lines_position = io.BytesIO(), 0
 
@@ -144,14 +144,7 @@ class File(io.BufferedIOBase):
 
     def fsync(self) -> None:
         """Makes the writes to the file durable, and reports any that failed."""
-        if not (handle := self._handle()).is_proxied:
-            return handle.sync()
-        # The proxy only reads, and knows nothing of this process's writes.
-        direct = self._client._session().reopen(self.name, self._inode)
-        try:
-            direct.sync()
-        finally:
-            direct.close()
+        self._sync(clears_loss=True)
 
     @outlives_proxy
     def stat(self) -> os.stat_result:
@@ -244,6 +237,20 @@ class File(io.BufferedIOBase):
         if self.writable():
             raise TypeError(f"cannot pickle {self.name}, which is open for writing")
         return File, (self._client, self.name), {"_position": self.tell()}
+
+    def _sync(self, clears_loss: bool) -> None:
+        """Only a file that is not open for writing can leave a loss for the next sync to report."""
+        handle = self._handle()
+        # The proxy only reads, and knows nothing of this process's writes.
+        direct = self._client._session().reopen(self.name, self._inode) if handle.is_proxied else handle
+        try:
+            direct.sync(self._known_loss, clears_loss)
+        except OSError:
+            self._known_loss = direct.known_loss()
+            raise
+        finally:
+            if direct is not handle:
+                direct.close()
 
     def _read_at_most(self, length: int, offset: int) -> bytes:
         """The file may grow after its size is known, so a read that fills its buffer is repeated."""

@@ -232,8 +232,8 @@ class CatenaFileSystem(AbstractFileSystem):
 
     def _replace_with_copy(self, source: str, target: str) -> stat_result:
         with self.client.open(source) as original:
-            # As a rename does, this fails if writes were dropped. It also settles the file's times.
-            original.fsync()
+            # Like a rename, this fails until a sync has reported dropped writes. It settles the times too.
+            original._sync(clears_loss=False)
             status, draft = original.stat(), _Draft(self.client, target, "wb")
             try:
                 self.client.chmod(draft.name, status.st_mode & 0o777)

@@ -3,13 +3,13 @@
 use std::ffi::OsString;
 use std::sync::Arc;
 
-use catena_client::{AttributeChanges, InodeId, Result};
+use catena_client::{AttributeChanges, InodeId, Result, Serial};
 use catena_types::Buffer;
 use pyo3::prelude::*;
 
 use crate::backend::Backend;
 use crate::batch::Memory;
-use crate::call::call;
+use crate::call::{call, os_error};
 use crate::identity::{Identity, WRITE};
 use crate::paths::clear_privileges;
 use crate::process::claim_sigterm;
@@ -34,6 +34,12 @@ impl Handle {
     #[getter]
     fn is_proxied(&self) -> bool {
         matches!(*self.backend, Backend::Proxy(_))
+    }
+
+    /// The latest loss of any host's writes that a sync need not report.
+    fn known_loss(&self) -> PyResult<u64> {
+        let loss = self.backend.reader().known_loss(self.handle);
+        loss.map(|loss| loss.0).map_err(|error| os_error(&error, &self.path))
     }
 
     /// Returns the number of bytes, which is all of them.
@@ -64,14 +70,16 @@ impl Handle {
         call(python, &self.path, || self.backend.reader().getattr(self.inode)).map(Status)
     }
 
-    fn sync(&self, python: Python<'_>) -> PyResult<()> {
+    /// `known_loss` is the Python file's, which may have been opened before this handle.
+    fn sync(&self, python: Python<'_>, known_loss: u64, clears_loss: bool) -> PyResult<()> {
         call(python, &self.path, || {
             let client = self.backend.client()?;
+            client.set_known_loss(self.handle, Serial(known_loss))?;
             let check_may_write = || {
                 let (user, file) = (Identity::current()?, client.getattr(self.inode)?);
                 user.check(&file, WRITE).or_else(|_| user.check_owns(&file))
             };
-            client.fsync_as(self.handle, || check_may_write().is_ok())
+            client.fsync_as(self.handle, || clears_loss && check_may_write().is_ok())
         })
     }
 

@@ -1,7 +1,9 @@
 """What a call's answer promises about a write: that it is saved, whole, visible, or has not happened."""
 
 import contextlib
+import errno
 import fcntl
+import functools
 import os
 import re
 import select
@@ -22,6 +24,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    in_process,
     in_thread,
     known_issue,
     libc,
@@ -98,6 +101,57 @@ def test_only_the_host_that_failed_sees_an_error(lab, opened):
     lab.crash("mount-0")
     synced, found = attempt(os.fsync, healthy), read_file(there)
     expect(synced is None and found == b"New", f"fsync gives {synced}, and the file has {found}")
+
+
+def drop_a_write(lab, name):
+    """Mount 0 loses a write that has returned."""
+    os.pwrite(os.open(lab.path(0, name), os.O_WRONLY), b"lost", 0)
+    lab.crash("mount-0")
+
+
+def errnos(*calls):
+    return [getattr(outcome, "errno", outcome) for outcome in map(attempt, calls)]
+
+
+@pytest.mark.parametrize("how", ["upgrade", "crash"])
+def test_a_descriptor_hears_of_a_loss_although_its_mounts_process_is_replaced(lab, how):
+    def replace():
+        lab.crash("mount-1") if how == "crash" else lab.catena("remount", lab.path(1))
+
+    lab.up(mounts=3)
+    write_file(lab.path(2, "checkpoint"), b"header")
+    coordinator = os.open(lab.path(1, "checkpoint"), os.O_RDONLY)
+    drop_a_write(lab, "checkpoint")
+    assert isinstance(attempt(os.fsync, os.open(lab.path(2, "checkpoint"), os.O_RDONLY)), OSError)
+    later = os.open(lab.path(1, "checkpoint"), os.O_RDONLY)
+    replace()
+    found = errnos(*[functools.partial(os.fsync, each) for each in (coordinator, coordinator, later)])
+    expect(found == [errno.EIO, None, None], f"two syncs, and one of a later descriptor, give {found}")
+    replace()
+    expect(attempt(os.fsync, coordinator) is None, "the loss is reported again")
+
+
+@pytest.mark.parametrize("how", ["through the proxy", "after a fork"])
+def test_a_python_file_hears_of_a_loss_that_another_host_has_reported(lab, how):
+    lab.up()
+    write_file(lab.path(1, "checkpoint"), b"header")
+    client = lab.package().Client(read_proxy=how == "through the proxy")
+    coordinator = client.open("/checkpoint")
+    drop_a_write(lab, "checkpoint")
+    assert isinstance(attempt(os.fsync, os.open(lab.path(1, "checkpoint"), os.O_RDONLY)), OSError)
+    syncs = (coordinator.fsync, coordinator.fsync, client.open("/checkpoint").fsync)
+    found = in_process(errnos, *syncs).result() if how == "after a fork" else errnos(*syncs)
+    expect(found == [errno.EIO, None, None], f"two syncs, and one of a later file, give {found}")
+
+
+def test_a_move_between_volumes_fails_until_a_sync_has_reported_the_loss(lab):
+    lab.up("--volumes=2")
+    write_file(lab.path(1, "draft"), b"header")
+    drop_a_write(lab, "draft")
+    system = lab.package().CatenaFileSystem()
+    move = functools.partial(system.mv, "/draft", "/volume-1/checkpoint")
+    found = errnos(move, move, system.client.open("/draft").fsync, move)
+    expect(found == [errno.EIO] * 3 + [None], f"two moves, a sync and a move give {found}")
 
 
 @pytest.mark.parametrize("call", ["overwrite", "slice"])

@@ -102,6 +102,17 @@ impl Client {
         self.sync_file(handle, true, self.core.handles.get(handle)?.options.write || may_write())
     }
 
+    /// The latest loss of any client's writes that the handle's syncs need not report.
+    pub fn known_loss(&self, handle: Handle) -> Result<Serial> {
+        Ok(*self.core.handles.get(handle)?.known_loss.lock())
+    }
+
+    /// For a handle that stands in for an older one, perhaps of another client, and must report what that one would.
+    pub fn set_known_loss(&self, handle: Handle, loss: Serial) -> Result<()> {
+        *self.core.handles.get(handle)?.known_loss.lock() = loss;
+        Ok(())
+    }
+
     /// Ends a write that must be durable when it returns. As [`Client::fsync`], but for this client's writes only.
     pub fn sync_own_writes(&self, handle: Handle) -> Result<()> {
         self.sync_file(handle, false, true).map_err(Error::after_partial_change)
@@ -109,6 +120,7 @@ impl Client {
 
     fn sync_file(&self, handle: Handle, covers_others: bool, clears_loss: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
+        self.core.handles.save_known_loss(&file);
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.
@@ -128,9 +140,11 @@ impl Client {
                 let cleared = Guard::unlocked(state, || inode.session.call(operation));
                 if !cleared.is_err_and(|error| error.is_errno(Errno::INTR)) {
                     state.reported_loss = state.reported_loss.max(serial);
-                    *file.known_loss.lock() = Some(serial);
+                    *file.known_loss.lock() = serial;
                 }
             }
+        } else if let (Ok(Some(serial)), Ok(())) = (&dropped, interrupt::check()) {
+            *file.known_loss.lock() = *serial;
         }
         outcome?;
         dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites.into()))
@@ -182,7 +196,7 @@ impl Client {
 
 /// Waits for other clients' writes to the file. Returns the serial of a loss that this handle must report, if there is one.
 fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<Option<Serial>> {
-    let (inode, known_loss) = (&file.inode, file.known_loss.lock().unwrap_or(Serial(u64::MAX)));
+    let (inode, known_loss) = (&file.inode, *file.known_loss.lock());
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
     let has_no_other_writer = state.knows_contents() && inode.session.is_valid();
@@ -241,7 +255,8 @@ impl Core {
             .and_then(|errors| self.handles.insert(inode.clone(), kind, options, errors))
             .inspect_err(|_| inode.state.lock().record_closed(options))?;
         let file = self.handles.get(handle)?;
-        *file.known_loss.lock() = Some(known_loss);
+        *file.known_loss.lock() = known_loss;
+        self.handles.save_known_loss(&file);
         if options.write {
             let mut state = inode.state.lock();
             let mut outcome = inode.become_writer(&mut state);

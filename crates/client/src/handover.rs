@@ -35,6 +35,7 @@ impl Client {
     /// After an error the client has not stopped, and can go on serving.
     pub fn hand_over(&self) -> Result<()> {
         self.core.for_each_written(|inode| self.core.stop_writing(inode))?;
+        self.core.handles.all().iter().for_each(|file| self.core.handles.save_known_loss(file));
         self.core.sessions.stop();
         Ok(())
     }

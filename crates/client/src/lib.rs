@@ -54,7 +54,7 @@ pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{
     Kind, LockKind, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
-    SetIdRule, SnapshotInfo, VolumeId, XattrMode,
+    Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;

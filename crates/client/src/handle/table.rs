@@ -14,7 +14,8 @@ use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
-    Saved, SavedAppender, SavedError, SavedFollower, SavedHandle, SavedHandleLimit, warn_if_unsaved,
+    Saved, SavedAppender, SavedError, SavedFollower, SavedHandle, SavedHandleLimit, SavedKnownLoss,
+    warn_if_unsaved,
 };
 use crate::{Error, Result};
 
@@ -28,9 +29,9 @@ pub(crate) struct OpenFile {
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
-    /// The latest loss of any host's writes that the handle need not report. A predecessor's handle has none, and
-    /// reports only what no sync has reported, until it has reported a loss itself.
-    pub known_loss: Mutex<Option<Serial>>,
+    /// The latest loss of any host's writes that the handle need not report.
+    pub known_loss: Mutex<Serial>,
+    saved_known_loss: Mutex<Option<Saved<SavedKnownLoss>>>,
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
     /// Once set, the handle may normally no longer change the file's size.
@@ -49,6 +50,7 @@ impl OpenFile {
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,
             known_loss: Mutex::default(),
+            saved_known_loss: Mutex::default(),
             appender: Mutex::default(),
             follower: Mutex::default(),
             first_write_error: saved
@@ -242,6 +244,22 @@ impl HandleTable {
         if let Ok(file) = self.get(Handle(saved.0)) {
             *file.follower.lock() = Some(saved);
             file.inode.state.lock().following.handles += 1;
+        }
+    }
+
+    /// Call only once the handle's last report has reached its caller. After a crash the successor serves an unanswered
+    /// sync again, and must then report the same loss.
+    pub fn save_known_loss(&self, file: &OpenFile) {
+        let saved = SavedKnownLoss { handle: file.handle.0, loss: *file.known_loss.lock() };
+        if saved.loss > Serial::default() {
+            warn_if_unsaved(Saved::set(&mut file.saved_known_loss.lock(), &self.recovery, saved));
+        }
+    }
+
+    pub fn restore_known_loss(&self, saved: Saved<SavedKnownLoss>) {
+        if let Ok(file) = self.get(Handle(saved.handle)) {
+            *file.known_loss.lock() = saved.loss;
+            *file.saved_known_loss.lock() = Some(saved);
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use catena_types::InodeId;
 use catena_wire::close_at_fork;
+use catena_wire::meta::Serial;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -36,7 +37,8 @@ pub struct ProxyClient {
     start: Starter,
     /// `None` once it is closed. A connection keeps open the files that were opened through it, so all are kept.
     idle: Mutex<Option<Vec<Connection>>>,
-    files: Mutex<HashMap<Handle, FileId>>,
+    /// Each with its [known loss](crate::Client::known_loss).
+    files: Mutex<HashMap<Handle, (FileId, Serial)>>,
 }
 
 struct Connection {
@@ -178,7 +180,7 @@ impl ProxyClient {
     }
 
     fn file(&self, handle: Handle) -> Result<FileId> {
-        self.files.lock().get(&handle).copied().ok_or(Errno::BADF.into())
+        self.files.lock().get(&handle).map(|&(file, _)| file).ok_or(Errno::BADF.into())
     }
 
     fn attributes(&self, request: &Request) -> Result<Attributes> {
@@ -244,9 +246,23 @@ impl Reader for ProxyClient {
 
     fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
         let file = FileId { token: rand::random(), inode };
-        self.call(&Request::Open(file), |_, _| Ok(()))?;
-        self.files.lock().insert(Handle(file.token), file);
+        let opened = self.call(&Request::OpenWithKnownLoss(file), |reply, _| match reply {
+            Reply::KnownLoss(loss) => Ok(loss),
+            _ => Err(unexpected_reply()),
+        });
+        let known_loss = match opened {
+            // The proxy is of an earlier release.
+            Err(error) if error.is_errno(Errno::OPNOTSUPP) => {
+                self.call(&Request::Open(file), |_, _| Ok(Serial::default()))
+            }
+            opened => opened,
+        }?;
+        self.files.lock().insert(Handle(file.token), (file, known_loss));
         Ok(Handle(file.token))
+    }
+
+    fn known_loss(&self, handle: Handle) -> Result<Serial> {
+        self.files.lock().get(&handle).map(|&(_, loss)| loss).ok_or(Errno::BADF.into())
     }
 
     /// Fails with `EINVAL` above 16 MiB.
@@ -255,7 +271,7 @@ impl Reader for ProxyClient {
     }
 
     fn release(&self, handle: Handle) -> Result<()> {
-        let file = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
+        let (file, _) = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
         self.call(&Request::Release(file), |_, _| Ok(()))
     }
 }

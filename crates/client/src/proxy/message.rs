@@ -42,13 +42,22 @@ pub struct FileId {
 /// What a process asks of the read proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    Lookup { parent: InodeId, name: Vec<u8> },
+    Lookup {
+        parent: InodeId,
+        name: Vec<u8>,
+    },
     Getattr(InodeId),
     Readlink(InodeId),
     List(InodeId),
     Open(FileId),
-    Read { file: FileId, offset: u64, length: u32 },
+    Read {
+        file: FileId,
+        offset: u64,
+        length: u32,
+    },
     Release(FileId),
+    /// As `Open`, and answered with [`Reply::KnownLoss`].
+    OpenWithKnownLoss(FileId),
 }
 
 /// The read proxy's answer to a request.
@@ -65,6 +74,8 @@ pub enum Reply {
         errno: i32,
         reason: String,
     },
+    /// As [`Client::known_loss`](crate::Client::known_loss).
+    KnownLoss(meta::Serial),
 }
 
 impl From<Error> for Reply {

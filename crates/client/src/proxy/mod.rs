@@ -22,6 +22,7 @@ use std::io;
 use std::os::unix::net::UnixStream;
 
 use catena_types::InodeId;
+use catena_wire::meta::Serial;
 pub use client::ProxyClient;
 pub use message::{Reply as ProxyReply, Request as ProxyRequest};
 pub use server::serve_proxy;
@@ -46,6 +47,7 @@ pub trait Reader: Sync {
     /// Every name in a directory, without `.` and `..`.
     fn list(&self, directory: InodeId) -> Result<Vec<Vec<u8>>>;
     fn open_to_read(&self, inode: InodeId) -> Result<Handle>;
+    fn known_loss(&self, handle: Handle) -> Result<Serial>;
     fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize>;
     fn release(&self, handle: Handle) -> Result<()>;
 }
@@ -74,6 +76,10 @@ impl Reader for Client {
 
     fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
         self.open(inode, OpenOptions::default())
+    }
+
+    fn known_loss(&self, handle: Handle) -> Result<Serial> {
+        self.known_loss(handle)
     }
 
     fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {

@@ -114,6 +114,9 @@ impl Connection {
             Request::Readlink(inode) => Reply::Bytes(client.readlink(inode)?.into()),
             Request::List(directory) => Reply::Names(client.list(directory)?),
             Request::Open(file) => self.open(client, file).map(|_| Reply::Done)?,
+            Request::OpenWithKnownLoss(file) => {
+                Reply::KnownLoss(client.known_loss(self.open(client, file)?)?)
+            }
             Request::Read { file, offset, length } => {
                 let handle = self.open(client, file).map_err(Error::for_open_file)?;
                 self.read(client, handle, offset, length as usize)?

@@ -9,6 +9,7 @@
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
 //! | [`SavedAppender`] | Claims the file as an appender. |
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
+//! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //!
@@ -85,6 +86,7 @@ impl Core {
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }

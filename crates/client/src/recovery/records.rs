@@ -7,6 +7,7 @@ use std::ops::Deref;
 
 use catena_recovery::{Kind, Record, RecoveryTable};
 use catena_types::{ClientId, Era, InodeId};
+use catena_wire::meta::Serial;
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,13 @@ pub(crate) struct SavedAppender(pub u64);
 /// The handle with this number [follows](crate::following) its file's size.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedFollower(pub u64);
+
+/// The latest loss of any host's writes that a handle need not report. A handle without this record reports every loss.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedKnownLoss {
+    pub handle: u64,
+    pub loss: Serial,
+}
 
 /// A file that has unsynced writes or has had errors. Both are in one record, so that writes which are dropped change
 /// from the first to the second atomically.
@@ -140,6 +148,10 @@ impl Value for SavedAppender {
 
 impl Value for SavedFollower {
     const KIND: Kind = Kind(12);
+}
+
+impl Value for SavedKnownLoss {
+    const KIND: Kind = Kind(13);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -246,6 +258,7 @@ mod tests {
         check(SavedHandleLimit(300), Kind(2), &[0, 172, 2]);
         check(SavedAppender(7), Kind(7), &[0, 7]);
         check(SavedFollower(7), Kind(12), &[0, 7]);
+        check(SavedKnownLoss { handle: 7, loss: Serial(8) }, Kind(13), &[0, 7, 8]);
         for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
             let handle = SavedHandle {
                 number: 7,
