@@ -73,6 +73,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
 | [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
+| [After a power cut, meta served an old copy of etcd before the chains were found unproven](old-copy-was-served-before-chains-were-unproven.md) | lost data |
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
@@ -208,6 +209,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Relayed writes stopped for good when a chain's head changed](relay-with-old-chain-table.md) | hang or crash |
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |
 | [After its member restarted, writes to a chain on full drives waited instead of failing](restart-made-writes-to-a-full-chain-wait.md) | hang or crash |
+| [A restarted meta server did not stand by while chains were unproven](restarted-meta-did-not-stand-by.md) | hang |
 | [`restore table` never hears a server that has a failed drive](restore-table-ignores-a-server-with-a-failed-drive.md) | hang or crash |
 | [Rolling a mount back hung its host, and the writers of the files that it was reading](rolled-back-mount-hung-on-a-size-notice.md) | hang |
 | [The scrubber took a zeroed index sector for unwritten](scrubber-takes-a-zeroed-index-sector-for-unwritten.md) | hang or crash |

@@ -103,9 +103,9 @@ def test_an_old_copy_of_etcd_is_refused_when_every_host_has_died_and_can_be_rest
     assert attempt(read_file, lab.path(0, "old")) == b"old"
 
 
-def lose_the_last_write(lab, members, mounts, drives_know=False):
+def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
     """A file is synced just before a power cut, in which these members lose it and these mounts die."""
-    lab.up("--etcd")
+    lab.up("--etcd", servers=servers)
     write_file(lab.path(0, "old"), b"old")
     stop_the_drives_learning(lab)
     if not drives_know:
@@ -169,6 +169,44 @@ def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_w
     wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
     start(lab, *others)
     expect_refusal_before_serving(lab)
+
+
+def test_meta_waits_for_two_late_servers_of_many_before_their_chains_are_found_unproven(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True, servers=8)
+    lab.power_cut(*lab.servers())
+    files = {server: lab.drive(server) / "positions" for server in lab.servers()}
+    *early, one, other = sorted(files, key=lambda it: files[it].stat().st_mtime if files[it].exists() else 0)
+    for server in early:
+        files[server].unlink(missing_ok=True)
+    before = {meta: len(lab.log(meta)) for meta in METAS}
+    start(lab, *ETCD, *LEADERS)
+    wait_until(lambda: any(it["silent_ms"] > 4000 for it in lab.status().get("servers", [])), "they are dead")
+    # Meta goes on 2 s after the first server's return, but a chain only 2 s after that of its last.
+    start(lab, early[0])
+    time.sleep(1)
+    start(lab, *early[1:])
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), 3)
+    expect(not has_stood_by, "meta does not wait")
+    start(lab, one, other)
+    expect_refusal_before_serving(lab)
+
+
+def test_a_meta_server_that_starts_beside_a_leader_can_take_over_while_chains_are_unproven(lab):
+    lab.up("--etcd", mounts=1)
+    first, *_ = lab.servers()
+    lab.power_cut(*lab.servers())
+    start(lab, first)
+    wait_until(lambda: lab.status()["unproven"], "the chains wait for two servers")
+    leader, standby = METAS
+    lab.kill(standby)
+    os.mkdir(lab.path(0, "old"))
+    before = len(lab.log(standby))
+    start(lab, standby)
+    eventually(lambda: "standing by" in lab.log(standby)[before:])
+    lab.kill(leader)
+    made = attempt(os.mkdir, lab.path(0, "new"))
+    expect(made is None, f"after the leader's death, mkdir gives {made!r}")
 
 
 def test_meta_does_not_wait_after_a_power_cut_for_a_drive_that_failed_long_before(lab):

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use catena_chunk_client::{ChunkClient, WITNESSES};
 use catena_types::heartbeat::TermPosition;
-use catena_wire::manager::{Request, Response, Status};
+use catena_wire::manager::{Request, Response, ServerStatus, Status};
 use catena_wire::meta::LogPosition;
 use tokio::time::sleep;
 
@@ -38,9 +38,9 @@ impl<'a> DriveWitnesses<'a> {
     }
 
     /// Returns the positions that the servers have. If both witnesses may be among servers that have yet to return from a
-    /// power cut, it waits for them, for as long as their chains do.
+    /// power cut, it waits for them, for as long as their chains do. A running leader has done that already, and ends the wait.
     pub async fn hear_before_campaign(mut self) -> anyhow::Result<Vec<LogPosition>> {
-        let (began, mut seen, mut has_warned) = (Instant::now(), Vec::new(), false);
+        let (began, mut seen, mut first_renewal) = (Instant::now(), Vec::new(), None);
         loop {
             let status = self.status().await?;
             for position in self.ask(&status).await? {
@@ -48,14 +48,16 @@ impl<'a> DriveWitnesses<'a> {
                     seen.push(position);
                 }
             }
-            let silent = self.silent(&status).len();
-            let may_be_unnoticed = !status.unavailable.is_empty()
-                && 2 * silent > status.servers.len()
-                && began.elapsed() < OUTAGE_NOTICED_AFTER;
-            if silent < WITNESSES || self.awaited(&status) < WITNESSES && !may_be_unnoticed {
+            let silent = self.awaited(&status, began.elapsed() < OUTAGE_NOTICED_AFTER);
+            if silent < WITNESSES {
                 return Ok(seen);
             }
-            if !std::mem::replace(&mut has_warned, true) {
+            let renewal = self.guard.role.last_renewal().await;
+            if first_renewal.is_some_and(|first| first < renewal) {
+                return Ok(seen);
+            }
+            if first_renewal.is_none() {
+                first_renewal = Some(renewal);
                 tracing::warn!(
                     silent,
                     "waiting for storage servers, which may know of changes that the store has lost; start them, or \
@@ -94,16 +96,16 @@ impl<'a> DriveWitnesses<'a> {
         status.servers.iter().map(|server| server.address).filter(|it| !self.heard.contains(it)).collect()
     }
 
-    /// How many of the silent servers have a drive that an unproven chain waits for. A large cluster always has others:
-    /// servers that died long ago, or have a drive that did.
-    fn awaited(&self, status: &Status) -> usize {
+    /// How many of the silent servers have a drive that an unproven chain waits for, or soon may. A large cluster always
+    /// has others: servers that died long ago, or have a drive that did.
+    fn awaited(&self, status: &Status, may_be_unnoticed: bool) -> usize {
         let drives = status.unproven.iter().flat_map(|chain| &chain.waiting_for);
         let names = BTreeSet::from_iter(drives.map(|drives| &drives.server));
-        status
-            .servers
-            .iter()
-            .filter(|it| names.contains(&it.name) && !self.heard.contains(&it.address))
-            .count()
+        let is_undecided = |server: &ServerStatus| {
+            (!server.up || !status.unavailable.is_empty()) && server.targets.iter().any(|it| it.chains > 0)
+        };
+        let silent = status.servers.iter().filter(|server| !self.heard.contains(&server.address));
+        silent.filter(|it| names.contains(&it.name) || may_be_unnoticed && is_undecided(it)).count()
     }
 
     async fn ask(&mut self, status: &Status) -> anyhow::Result<Vec<LogPosition>> {

@@ -144,6 +144,14 @@ impl Role {
         }
     }
 
+    /// A number that rises whenever a leader in another process renews its lease.
+    pub async fn last_renewal(&self) -> i64 {
+        match &self.0 {
+            Backend::Etcd(role) => role.last_renewal().await,
+            Backend::Embedded(_) => 0,
+        }
+    }
+
     /// The address of the leader that a running [`Self::campaign`] last saw. A hint, for redirecting clients.
     pub fn leader_address(&self) -> Option<String> {
         match &self.0 {

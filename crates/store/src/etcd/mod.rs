@@ -188,6 +188,10 @@ impl Role {
         }
     }
 
+    pub async fn last_renewal(&self) -> i64 {
+        self.read_election().await.renewal_revision
+    }
+
     pub async fn store_bytes(&self) -> Option<u64> {
         let attempt = self.client.clone().attempt(self.client.preferred(), messages::STATUS, (), TIMEOUT / 4);
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)

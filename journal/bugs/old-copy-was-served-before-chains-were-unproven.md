@@ -1,0 +1,15 @@
+# After a power cut, meta served an old copy of etcd before the chains were found unproven
+
+**Status:** fixed. **Kind:** lost data. **Area:** metadata and backups.
+
+**How it showed.** etcd lost its last change in a power cut. Six of eight storage servers returned within a second of each other, and the two
+[witnesses of that change](old-copy-of-etcd-was-served.md) stayed down. Meta did not wait for them, and led the volume without the change.
+
+**Cause.** Meta waited only once a chain was unproven, or while most servers were silent. The manager decides on a chain 2 s after the last of its holders
+has returned, and meta could ask before that.
+
+**Fix.** For its first 15 s, meta also counts the silent servers that are still members of a chain, because the manager has yet to decide on them.
+
+**Cost.** If no meta server leads and two storage servers have just died, a new one waits until they are evicted, or for 15 s if they cannot be.
+
+**Test.** `test_meta_waits_for_two_late_servers_of_many_before_their_chains_are_found_unproven` in `testing/regressions/test_old_stores.py`.
