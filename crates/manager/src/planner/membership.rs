@@ -299,6 +299,10 @@ impl Planner {
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
         if leases_out == 0 {
             let is_suspect = self.is_unproven_under(chain, successor);
+            let is_joiner = chain.joiner.is_some_and(|(joiner, _)| joiner.target == successor);
+            if is_joiner && !is_suspect && chain.has_absentee(successor) {
+                self.drop_heirs_after_merge(chain);
+            }
             let was_current =
                 chain.unreconciled.is_empty() && !chain.is_suspect || self.has_proven_successor(chain);
             if was_current && self.is_proven(chain, successor) {
@@ -326,6 +330,19 @@ impl Planner {
             chain.is_suspect = is_suspect;
         }
         leases_out > 0
+    }
+
+    /// A write that only an heir has staged was not built on the absentee's, and must not replace those once they have been
+    /// read. The member has all that the heirs have committed, unless the chain still has to compare them.
+    fn drop_heirs_after_merge(&self, chain: &mut ChainRecord) {
+        let is_proven = self.has_proven_successor(chain);
+        for Membership { target, .. } in chain.heirs.clone() {
+            if !chain.has_absentee(target) && (is_proven || !chain.is_unreconciled(target)) {
+                chain.heirs.retain(|heir| heir.target != target);
+                chain.unreconciled.retain(|replica| replica.target != target);
+                chain.add_former_holder(target);
+            }
+        }
     }
 
     /// Removes all the leavers in one version, or none. Returns whether a leaver's lease is still running.

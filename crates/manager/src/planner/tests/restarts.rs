@@ -418,6 +418,33 @@ fn an_absentees_staged_write_is_not_merged_beneath_a_later_one_that_a_lone_membe
 }
 
 #[test]
+fn a_write_that_a_dead_heir_never_reported_does_not_replace_an_absentees_merged_one() {
+    for is_second_outage in [false, true] {
+        let (mut cluster, [head, middle, tail]) = head_returns_first(false);
+        cluster.restart(middle);
+        cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+        cluster.set([middle], State::Killed);
+        if is_second_outage {
+            cluster.set([head], State::Killed);
+            cluster.restart(head);
+        }
+        cluster.until(seconds(8), |cluster| !cluster.heirs(CHAIN).is_empty());
+        let staged = Version { chain: ChainVersion(1), sequence: 9 };
+        (cluster.nodes[tail].highest, cluster.nodes[tail].is_ahead) = (staged, true);
+        cluster.restart(tail);
+        cluster.until(seconds(5), |cluster| cluster.members(CHAIN) == [tail]);
+        cluster.until(seconds(5), |cluster| cluster.takes_writes(CHAIN));
+
+        cluster.nodes[middle].highest = Version { chain: ChainVersion(9), ..staged };
+        cluster.restart(middle);
+        cluster.until(seconds(30), |cluster| {
+            assert_eq!(cluster.chain(CHAIN).unreconciled, [], "the heir's write is merged");
+            cluster.members(CHAIN).len() == 3
+        });
+    }
+}
+
+#[test]
 fn servers_that_all_return_on_new_addresses_are_admitted() {
     let mut cluster = Cluster::of(3);
     for index in 0..3 {
