@@ -166,7 +166,7 @@ impl Cluster {
     /// A copy that was no holder has taken the chain over. It may lack what the last member committed alone.
     pub(super) fn write_off_unacknowledged(&mut self, before: &ChainRecord, successor: TargetId) {
         let (chain, is_trusted) = (before.id, self.destruction.trusted.contains(&before.id));
-        if !is_trusted && !before.is_suspect {
+        if !(is_trusted || before.is_suspect && before.chain().unreconciled.contains(&successor)) {
             return;
         }
         self.destruction.deposed_in.extend(is_trusted.then_some((chain, before.version)));
