@@ -44,3 +44,9 @@ the chunk on its chain, and so is durable when it returns. With them, it changed
 
 No other run found a violation. They covered failures of servers, leaders, drives, links and hosts, and over 100 crashes of serving processes. The machine was busy, so stalls were reported but not judged.
 After one run, removing every file left no chunk on any drive.
+
+## Crashes during a copy
+
+Random faults seldom meet a copy in progress, so `testing/regressions/test_copy_on_write.py` holds one at each step by stopping nodes: reading the frozen chunk, storing
+the copy, and publishing it. It then kills the serving process, the host, meta or the storage servers, or cuts the power. Overwrites, a punch, a truncation and an append
+must each be whole or absent, and the snapshot unchanged. After the snapshot's deletion and a sweep, `catena fsck --data` must find nothing. It has found no bug.
