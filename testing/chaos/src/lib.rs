@@ -13,6 +13,7 @@
 //! hang it.
 
 mod check;
+mod earlier_files;
 mod faults;
 mod helper;
 mod history;

@@ -1,5 +1,6 @@
 //! One round in which the faults are the steps of a rolling upgrade: every node moves to the new binary, back to the
 //! old one and forward again, and the upgrade is finalised. No host counts as hit, so no error is excused.
+//! The old binary also leaves a snapshot and a backup, which must stay intact.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use catena_lab::{Kind, Lab, Node, Options};
 
+use crate::earlier_files::EarlierFiles;
 use crate::faults::FAILOVER;
 use crate::history::{History, NEVER, Timeline, now};
 use crate::recorder::Script;
@@ -50,9 +52,13 @@ pub fn upgrade(config: &UpgradeConfig, binary: &Path) -> Result<()> {
     lab.up()?;
     let old_mounts = (0..config.mounts).map(|mount| (mount, 0..NEVER)).collect();
     let timeline = Timeline { old_mounts, ..Timeline::default() };
-    let report = play(config, &mut Rollout { lab: &lab, old: &old, new: binary, timeline });
+    let outcome = EarlierFiles::create(&lab, &old).and_then(|files| {
+        let mut rollout = Rollout { lab: &lab, old: &old, new: binary, files: &files, timeline };
+        run::conclude(&play(config, &mut rollout)?, false)?;
+        files.restore(binary)
+    });
     lab.down()?;
-    run::conclude(&report?, false)
+    outcome
 }
 
 fn play(config: &UpgradeConfig, rollout: &mut Rollout<'_>) -> Result<Report> {
@@ -73,6 +79,7 @@ struct Rollout<'a> {
     lab: &'a Lab,
     old: &'a Path,
     new: &'a Path,
+    files: &'a EarlierFiles<'a>,
     timeline: Timeline,
 }
 
@@ -86,10 +93,13 @@ impl Stage for Rollout<'_> {
         sleep(Duration::from_secs(3));
         let nodes = UPGRADE_ORDER.map(|kind| self.lab.plan().nodes(kind)).concat();
         nodes.iter().try_for_each(|&node| self.step("upgrade", node, self.new))?;
+        self.files.change_and_compare("upgraded")?;
         nodes.iter().rev().try_for_each(|&node| self.step("roll back", node, self.old))?;
+        self.files.change_and_compare("rolled-back")?;
         let (&last, others) = nodes.split_last().context("the lab has no nodes")?;
         others.iter().try_for_each(|&node| self.step("upgrade", node, self.new))?;
         self.finish_with(last)?;
+        self.files.change_and_compare("finalised")?;
         self.timeline.calm();
         sleep(length.checked_sub(started.elapsed()).context("the load ended first; raise --seconds")?);
         Ok(())
