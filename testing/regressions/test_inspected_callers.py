@@ -40,7 +40,8 @@ def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab
     here, there, _ = lab.paths("file")
     write_file(lab.path(2, "pages"), bytes(PAGE))
     unread = Mapping(os.open(lab.path(2, "pages"), os.O_RDONLY), PAGE, writable=False)
-    descriptor = os.open(here, os.O_RDWR | os.O_CREAT)
+    # If it could read, it would follow the size, and the mount would not need to inspect the call.
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT)
     write_file(there, b"x")
     lab.signal(signal.SIGSTOP, "mount-2")
 
@@ -64,7 +65,7 @@ def test_a_caller_that_gets_no_core_for_seconds_is_not_refused(lab, call):
     lab.up()
     here, there = lab.paths("file")
     write_file(here, bytes(100))
-    descriptor = os.open(here, os.O_RDWR)
+    descriptor = os.open(here, os.O_WRONLY)
     os.ftruncate(descriptor, 4)
     write_file(there, b"theirs", 4)
     data, has_no_core = ctypes.create_string_buffer(b"ours"), threading.Event()

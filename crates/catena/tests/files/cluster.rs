@@ -88,6 +88,12 @@ impl File {
         Self { client: client.clone(), inode: attributes.inode, handle }
     }
 
+    /// Beside this handle, unlike one for writing, another host may buffer its writes.
+    pub fn open_to_read(client: &Client, name: &str) -> Self {
+        let inode = client.lookup(ROOT, name.as_bytes()).unwrap().inode;
+        Self { client: client.clone(), inode, handle: client.open(inode, OpenOptions::default()).unwrap() }
+    }
+
     pub fn write(&self, offset: usize, bytes: &[u8]) {
         self.client.write(self.handle, offset as u64, bytes).unwrap();
     }

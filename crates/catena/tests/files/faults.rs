@@ -19,7 +19,8 @@ use crate::sharing::{Register, Tail, record, while_watching};
 fn the_meta_leader_dying_or_freezing_causes_no_error_no_stale_answer_and_no_repeat() {
     let cluster = Cluster::up_for_faults();
     let clients = cluster.clients::<3>();
-    let [hot, logs] = ["hot", "log"].map(|name| clients.each_ref().map(|client| File::open(client, name)));
+    let hot = [File::open(&clients[0], "hot"), File::open_to_read(&clients[1], "hot")];
+    let logs = clients.each_ref().map(|client| File::open(client, "log"));
     let (register, mut tail) = (Register::new(0, 4096), Tail::new(File::open(&clients[2], "log")));
     register.advance(&hot[0]);
     let counts: [AtomicU32; 5] = Default::default();

@@ -86,14 +86,22 @@ fn a_hosts_readers_share_the_bytes_of_a_file_only_while_it_is_being_written() {
 #[test]
 fn reads_on_other_hosts_are_never_torn_or_stale() {
     let cluster = Cluster::up();
-    let files = cluster.clients::<3>().map(|client| File::open(&client, "file"));
-    for (register, writes) in [(Register::new(CHUNK - 4099, 4096), 300), (Register::new(CHUNK, CHUNK), 30)] {
-        register.advance(&files[0]);
-        let register = &register;
-        let watch = |file| Box::new(move || register.check(file)) as Box<dyn FnMut() + Send>;
-        while_watching(files.iter().map(watch).collect(), || {
-            (0..writes).for_each(|turn| register.advance(&files[turn / 10 % 2]))
-        });
+    let clients = cluster.clients::<3>();
+    // Only a lone writer buffers.
+    for (name, writers) in [("buffered", 1), ("shared", 2)] {
+        let open =
+            |host: usize| if host < writers { File::open } else { File::open_to_read }(&clients[host], name);
+        let files = [0, 1, 2].map(open);
+        for (register, writes) in
+            [(Register::new(CHUNK - 4099, 4096), 300), (Register::new(CHUNK, CHUNK), 30)]
+        {
+            register.advance(&files[0]);
+            let register = &register;
+            let watch = |file| Box::new(move || register.check(file)) as Box<dyn FnMut() + Send>;
+            while_watching(files.iter().map(watch).collect(), || {
+                (0..writes).for_each(|turn| register.advance(&files[turn / 10 % writers]))
+            });
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use catena_lab::{Confinement, Kind, Lab};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::stale_size::{AIO_WRITE, flagged_append, open_to_write, with_flags};
+use crate::stale_size::{AIO_WRITE, flagged_append, open_either_way, open_to_write, with_flags};
 use crate::{MIB, lab_with, lacks, open};
 
 const REFUSED: i64 = -(libc::EINTR as i64);
@@ -51,9 +51,12 @@ fn flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once() {
 #[test]
 fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
     when_hidden(|_, here, there| {
-        for (has_allocated, theirs) in [(false, &[7; 8192][..]), (true, &[7; 8192]), (false, b"ab")] {
+        let cases = [(false, &[7; 8192][..]), (true, &[7; 8192]), (false, b"ab")];
+        for (may_read, (has_allocated, theirs)) in
+            [false, true].into_iter().flat_map(|may_read| cases.map(|case| (may_read, case)))
+        {
             fs::write(here, "short").unwrap();
-            let file = open_to_write(here, libc::O_DIRECT);
+            let file = open_either_way(here, libc::O_DIRECT, may_read);
             if has_allocated {
                 rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 5).unwrap();
             }
@@ -62,7 +65,7 @@ fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
             fs::write(there, theirs).unwrap();
             let outcome = with_flags(0, AIO_WRITE, &file, std::ptr::null_mut(), 4096, MIB as u64);
             assert_eq!(outcome, -i64::from(libc::EFAULT));
-            assert_eq!(fs::read(there).unwrap(), theirs, "allocated: {has_allocated}");
+            assert_eq!(fs::read(there).unwrap(), theirs, "allocated: {has_allocated}, may read: {may_read}");
 
             let last_seen = file.metadata().unwrap().len();
             open(there).set_len(if has_allocated { 1 } else { 9000 }).unwrap();
@@ -84,6 +87,13 @@ fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
         let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
         assert!(fs::read(there).unwrap() == theirs);
         assert_eq!(outcome, REFUSED);
+
+        // If its host follows the size, the append need not be refused.
+        fs::write(here, "").unwrap();
+        let near = open_either_way(here, libc::O_DIRECT, true);
+        fs::write(there, &theirs).unwrap();
+        with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
+        assert!(fs::read(there).unwrap().starts_with(&theirs));
     });
 }
 
@@ -97,17 +107,25 @@ fn a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk(
         |far| far.set_len(3).unwrap(),
     ];
     when_hidden(|_, here, there| {
-        for (change, is_asynchronous) in changes.iter().flat_map(|change| [(change, false), (change, true)]) {
+        let ways = [(false, false), (true, false), (false, true), (true, true)];
+        for ((is_asynchronous, may_read), change) in
+            ways.into_iter().flat_map(|way| changes.map(|change| (way, change)))
+        {
             fs::write(here, "head").unwrap();
-            let (near, mut record) = (open_to_write(here, libc::O_DIRECT), *b"rec");
+            let (near, mut record) = (open_either_way(here, libc::O_DIRECT, may_read), *b"rec");
             change(&open(there));
             let before = fs::read(there).unwrap();
             let mut append = || match is_asynchronous {
                 true => with_flags(libc::RWF_APPEND, AIO_WRITE, &near, record.as_mut_ptr(), 3, 0),
                 false => flagged_append(&near, &record),
             };
-            assert_eq!((append(), fs::read(there).unwrap()), (REFUSED, before.clone()));
-            assert_eq!((append(), fs::read(there).unwrap()), (3, [&before[..], b"rec"].concat()));
+            let mut outcome = append();
+            // A host that follows the size knows of growth.
+            if outcome == REFUSED || !may_read || before.len() < 4 {
+                assert_eq!((outcome, fs::read(there).unwrap()), (REFUSED, before.clone()));
+                outcome = append();
+            }
+            assert_eq!((outcome, fs::read(there).unwrap()), (3, [&before[..], b"rec"].concat()));
         }
     });
 }
@@ -139,14 +157,15 @@ fn a_refused_long_append_leaves_no_part_past_the_end() {
 /// last saw, which the kernel sends just as it would an append.
 #[test]
 fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
-    let write = |file: &File, value, offset: usize| {
-        if (value, offset) == (1, 0) {
-            assert_eq!(rustix::io::pwrite(file, &[value; 1000], 0), Err(Errno::INTR));
-        }
-        assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
-    };
-    when_hidden(|_, here, there| {
-        let ranks = [open_to_write(here, 0), open_to_write(there, 0)];
+    let check = |here: &Path, there: &Path, may_read: bool| {
+        let write = |file: &File, value, offset: usize| {
+            if (value, offset) == (1, 0) {
+                let outcome = rustix::io::pwrite(file, &[value; 1000], 0);
+                assert!(outcome == Err(Errno::INTR) || (may_read && outcome == Ok(1000)), "{outcome:?}");
+            }
+            assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
+        };
+        let ranks = [here, there].map(|path| open_either_way(path, 0, may_read));
         for value in [1, 2] {
             for step in 0..4 {
                 write(&ranks[1], value, 10 * MIB + step * 1000);
@@ -159,7 +178,10 @@ fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
             assert_eq!(found, [2; 4000]);
         }
         ranks.iter().for_each(|rank| rustix::fs::ftruncate(rank, 20 * MIB as u64).unwrap());
-        drop(ranks);
+    };
+    when_hidden(|_, here, there| {
+        check(here, there, false);
+        check(&here.with_extension("followed"), &there.with_extension("followed"), true);
         // A checkpoint replaces another of the same size.
         for _ in 0..2 {
             rustix::fs::ftruncate(File::create(here.with_extension("new")).unwrap(), 5000).unwrap();

@@ -23,7 +23,13 @@ pub fn open_direct(path: &Path) -> File {
 
 /// The descriptor cannot read, so its host does not follow the size, and the kernel keeps an old one.
 pub fn open_to_write(path: &Path, flags: i32) -> File {
-    OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path).unwrap()
+    open_either_way(path, flags, false)
+}
+
+/// If the descriptor `may_read`, its host follows the size. The kernel then keeps an old one only if the file shrinks.
+pub fn open_either_way(path: &Path, flags: i32, may_read: bool) -> File {
+    let mut options = OpenOptions::new();
+    options.read(may_read).write(true).create(true).truncate(false).custom_flags(flags).open(path).unwrap()
 }
 
 fn sees_callers(lab: &Lab) -> bool {
@@ -98,19 +104,26 @@ fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
 #[test]
 fn an_append_asked_of_one_call_goes_to_the_true_end() {
     let (lab, here, there) = lab();
-    let (near, far) = (open_to_write(&here, 0), open_to_write(&there, 0));
-    let append =
-        |file, bytes: &[u8]| assert_eq!(retried(&lab, || flagged_append(file, bytes)), bytes.len() as i64);
-    near.write_all_at(b"1", 0).unwrap();
-    for (file, record) in [(&far, b"22"), (&near, b"33"), (&near, b"44"), (&far, b"55")] {
-        append(file, record);
+    for may_read in [false, true] {
+        fs::write(&here, "").unwrap();
+        let [near, far] = [&here, &there].map(|path| open_either_way(path, 0, may_read));
+        let append = |file, bytes: &[u8]| {
+            assert_eq!(retried(&lab, || flagged_append(file, bytes)), bytes.len() as i64)
+        };
+        near.write_all_at(b"1", 0).unwrap();
+        for (file, record) in [(&far, b"22"), (&near, b"33"), (&near, b"44"), (&far, b"55")] {
+            append(file, record);
+        }
+        // The kernel cuts this one in two.
+        let long = Vec::from_iter((0..17 * MIB).map(|index| (index % 251) as u8));
+        append(&near, &long);
+        append(&near, b"6");
+        near.write_all_at(b"7", 1).unwrap();
+        assert!(
+            fs::read(&there).unwrap() == [b"172334455", &long[..], b"6"].concat(),
+            "may read: {may_read}"
+        );
     }
-    // The kernel cuts this one in two.
-    let long = Vec::from_iter((0..17 * MIB).map(|index| (index % 251) as u8));
-    append(&near, &long);
-    append(&near, b"6");
-    near.write_all_at(b"7", 1).unwrap();
-    assert!(fs::read(&there).unwrap() == [b"172334455", &long[..], b"6"].concat());
 }
 
 fn ring_write(file: &File, bytes: &'static [u8], offset: u64, flags: i32) -> squeue::Entry {
@@ -127,7 +140,7 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
     for ((is_direct, by_ring), may_read) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
         fs::write(&here, "").unwrap();
         let flags = if is_direct { libc::O_DIRECT } else { 0 };
-        let near = OpenOptions::new().read(may_read).write(true).custom_flags(flags).open(&here).unwrap();
+        let near = open_either_way(&here, flags, may_read);
         let far = open(&there);
         let mut ring = by_ring.then(|| IoUring::new(8).unwrap());
         let mut write = |bytes: &'static [u8], offset, flags| {

@@ -11,7 +11,7 @@ use catena_lab::{Confinement, Kind, Lab};
 
 use crate::page_cache::{map, peek};
 use crate::permissions::{chmod, readable_amid_writes};
-use crate::stale_size::{AIO_WRITE, flagged_append, open_direct, with_flags};
+use crate::stale_size::{AIO_WRITE, flagged_append, open_to_write, with_flags};
 use crate::{MIB, eventually, lab, lab_with, lacks, open, shell};
 
 /// Two mounts, of which the first has its serving process replaced.
@@ -123,7 +123,7 @@ fn mapped_pages_follow_another_hosts_writes(hosts: &Hosts) {
 fn a_stale_size_is_not_obeyed(hosts: &Hosts) {
     let paths = ["failed", "flagged", "plain"].map(|name| hosts.paths(name));
     paths.iter().for_each(|[here, _]| fs::write(here, "old,").unwrap());
-    let (failed, flagged) = (open_direct(&paths[0][0]), open(&paths[1][0]));
+    let (failed, flagged) = (open_to_write(&paths[0][0], libc::O_DIRECT), open_to_write(&paths[1][0], 0));
     let mut plain = OpenOptions::new().append(true).open(&paths[2][0]).unwrap();
     paths.iter().for_each(|[_, there]| open(there).write_all_at(b"theirs,", 4).unwrap());
     hosts.replace();
@@ -189,7 +189,7 @@ fn the_read_ahead_setting_is_put_back(hosts: &Hosts) {
 /// The kernel may have had each size that a `stat` saw. A successor that knew only their range would refuse these writes.
 fn overwrites_between_earlier_sizes_are_not_refused(hosts: &Hosts) {
     let [here, there] = hosts.paths("sizes");
-    let (near, far) = (open(&here), open(&there));
+    let (near, far) = (open_to_write(&here, 0), open(&there));
     for step in 0..30 {
         far.write_all_at(&[1; 100], step * 100).unwrap();
         near.metadata().unwrap();
