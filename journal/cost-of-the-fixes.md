@@ -1,16 +1,19 @@
 # What the bug fixes cost the main job
 
 **Summary.** [The bug fixes](bugs/README.md) added calls to meta, waits for the kernel's pages, and checks on the drives. We ran the training job before and after
-most of them. The difference was smaller than the machine's noise. That job does not show the dearer fixes, which affect hosts that write one file together,
-or map a file that others write. Each bug's entry gives its own cost.
+them. It lost about 8% of its throughput, and takes about 10% more processor time for each byte. Its checkpoint did not change measurably. That job does not show the dearer fixes,
+which affect [hosts that share a changing file](../docs/limits.md#what-consistency-costs). Each bug's entry gives its own cost.
 
-The command was `testing/measure/from-drives train`, on one 32-core VM. That VM was slower than the one in [Results](../docs/results.md), so compare only within this table.
-`ad02260` and `92f8c50` ran alternately. The VM's host was short of processor time during the first three of the six runs, which explains the low figures.
+The command was `testing/measure/from-drives train`, on one otherwise idle 32-core AMD EPYC VM. That VM was slower than the one in [Results](../docs/results.md), so compare only within this table.
+`ad02260` and `fd4992b3` ran alternately. The VM's host was short of processor time during the first run of `ad02260`, so the summary leaves that run out.
 
-| From the drives, in the order of the runs | `ad02260` | `92f8c50` |
+| From the drives, in the order of the runs | `ad02260` | `fd4992b3` |
 |---|---|---|
-| Training throughput, GiB/s | 3.0, 5.4, 7.0 | 4.3, 7.0, 6.9 |
-| Read latency, p99.9, ms | 317, 261, 200 | 287, 210, 245 |
-| Checkpoint during that job, GiB/s | 0.9, 2.5, 2.9 | 1.7, 2.9, 2.9 |
-| Mapped reads alone, GiB/s | 1.3, 2.7, 3.6 | 2.3, 3.5, 3.6 |
-| CPU seconds for each GiB | 4.11, 3.09, 2.84 | 3.48, 2.85, 3.00 |
+| Training throughput, GiB/s | 4.4, 6.8, 6.7 | 6.2, 6.1, 6.3 |
+| Read latency, p99.9, ms | 253, 234, 247 | 219, 317, 239 |
+| Checkpoint during that job, GiB/s | 1.0, 2.6, 2.7 | 1.9, 2.7, 2.6 |
+| Mapped reads alone, GiB/s | 3.4, 3.6, 3.7 | 3.5, 3.8, 3.8 |
+| One `read` for each sample, alone, GiB/s | 10.2, 10.3, 9.5 | 9.6, 9.0, 8.9 |
+| CPU seconds for each GiB | 3.47, 3.03, 3.20 | 3.30, 3.44, 3.39 |
+
+We did not trace the loss to one fix. An earlier comparison, with `92f8c50` and about half of the fixes, showed no difference beyond its machine's noise: 3.0, 5.4 and 7.0 GiB/s before, and 4.3, 7.0 and 6.9 after.
