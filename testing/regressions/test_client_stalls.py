@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import mmap
 import multiprocessing
 import os
 import signal
@@ -64,8 +65,17 @@ def test_a_dead_writers_synced_bytes_can_be_read_from_one_copy_that_has_restarte
     expect(starts_with_the_synced_bytes(found), f"the read gives {found!r}")
 
 
-@known_issue("dead-writers-file-waits-for-every-chain")
-def test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_down(lab):
+def read_by_mapping(path, offset, length):
+    return in_process(
+        lambda: mmap.mmap(os.open(path, os.O_RDONLY), offset + length, prot=mmap.PROT_READ)[offset:]
+    ).outcome(60)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [read_file, pytest.param(read_by_mapping, marks=known_issue("dead-writers-file-waits-for-every-chain"))],
+)
+def test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_down(lab, read):
     lab.up(servers=5)
     write_file(lab.path(0, "file"), b"synced" + os.urandom(8 * CHUNK))
     first = set(lab.members("file"))
@@ -74,7 +84,7 @@ def test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_
     descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_APPEND)
     os.write(descriptor, b", and more")
     lab.kill("mount-0", *other)
-    found = attempt(read_file, lab.path(1, "file"), 0, 6, seconds=35)
+    found = attempt(read, lab.path(1, "file"), 0, 6, seconds=35)
     expect(found == b"synced", f"the read gives {found!r}")
 
 

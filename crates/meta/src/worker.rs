@@ -129,9 +129,16 @@ impl Worker<'_> {
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
         let began = Instant::now();
-        let fence = |&chain: &ChainId| self.fence(chain, began);
-        let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
-        fenced.map_err(|error| self.classify(&error))?;
+        let fence = |&chain: &ChainId| self.fence(chain, began).err().map(|error| (chain, error));
+        let failures = Vec::from_iter(in_parallel(chains, THREADS_PER_JOB, fence).into_iter().flatten());
+        if let Some((_, error)) = failures.first() {
+            return Err(match self.classify(error) {
+                JobError::Stalled if self.job.blocks_readers && failures.len() < chains.len() => {
+                    JobError::Unfenced(failures.iter().map(|&(chain, _)| chain).collect())
+                }
+                other => other,
+            });
+        }
         if self.accepts_one_copy(began) {
             return Err(JobError::FencedOneCopy);
         }
@@ -222,10 +229,12 @@ impl Worker<'_> {
         call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up))
     }
 
-    /// Whether the chain takes no writes, or a chunk that `may_move` would be better off on another.
+    /// Whether the chain takes no writes, is silent while readers wait, or a chunk that `may_move` would be better off on another.
     fn should_give_up(&self, chain: ChainId, may_move: bool) -> bool {
         let is_suspect = || self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain);
+        // A chain that has lost all its members keeps them in the table. Readers can use the other chains meanwhile.
         self.chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
+            || self.job.blocks_readers && self.chunks.has_gone_silent(chain)
             || may_move && is_suspect() && self.chunks.has_better_alternative(chain)
     }
 

@@ -593,7 +593,7 @@ impl Rig<'_> {
             }
         };
         let failure =
-            [JobError::Stalled, JobError::NoSpace, JobError::Damaged].get(usize::from(how % 8)).copied();
+            [JobError::Stalled, JobError::NoSpace, JobError::Damaged].get(usize::from(how % 8)).cloned();
         self.volume.finished(inode, failure.map_or(Ok(created), Err), self.now);
     }
 

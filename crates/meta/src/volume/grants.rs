@@ -75,7 +75,7 @@ impl Volume {
     }
 
     /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within
-    /// `bytes`.
+    /// `bytes`. While the file has unfenced chains, this is the only way to learn where a chunk is.
     pub(super) fn locate(
         &mut self,
         context: CallContext,
@@ -86,7 +86,17 @@ impl Volume {
         let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
         let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
         self.recall_ranges(inode, holes).and(end)?;
-        self.acquire(context, inode, Want::Read)
+        self.continue_repair(inode);
+        let Some(unfenced) = self.unfenced_chains(inode) else {
+            return self.acquire(context, inode, Want::Read);
+        };
+        let chunks = self.tree.file(inode)?.layout.slice(indexes(bytes));
+        if chunks.runs().iter().any(|run| run.is_on_any(unfenced)) {
+            return Err(AttemptError::Wait(inode));
+        }
+        let mut info = self.acquire(context, inode, Want::Read)?;
+        info.grant = info.grant.map(|(mode, _)| (mode, for_message(&chunks)));
+        Ok(info)
     }
 
     /// Adds the owner's lease to the reply to a create that made its caller the owner.
@@ -276,6 +286,10 @@ impl Volume {
     }
 
     fn reading_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<LeaseMode> {
+        // Its layout is withheld, so the reader asks about each chunk as it would about a hole.
+        if self.unfenced_chains(inode).is_some() {
+            return Ok(LeaseMode::SharedRead);
+        }
         self.record_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
@@ -373,7 +387,9 @@ impl Volume {
 
     /// Every host may ask for one file at once, so a large layout is prepared only for the first.
     pub(super) fn layout_to_send(&self, inode: InodeId, layout: &Layout) -> Layout {
-        if layout.runs().len() <= MAX_UNASKED_RUNS {
+        if self.unfenced_chains(inode).is_some() {
+            return Layout::default();
+        } else if layout.runs().len() <= MAX_UNASKED_RUNS {
             return for_message(layout);
         }
         let mut last = self.last_layout_sent.borrow_mut();

@@ -43,10 +43,12 @@ pub enum Work {
 }
 
 /// Why a job failed. In every case some of its writes may have landed, or may yet land.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum JobError {
     /// A chain did not answer in time, or none was available. The job is worth trying again.
     Stalled,
+    /// A repair that blocks readers has stalled on these chains, and has fenced the others.
+    Unfenced(BTreeSet<ChainId>),
     /// A repair that blocks readers has fenced all its chains, and then stalled in its trim.
     Untrimmed,
     /// A repair that blocks readers has fenced all its chains, but some perhaps on one copy. That is enough for readers.
@@ -83,6 +85,8 @@ pub struct Jobs {
     /// Why a job has just failed. It is kept only while the calls that waited for the job are attempted
     /// again.
     failure: Option<(InodeId, Error)>,
+    /// The chains that a suspect file's last repair could not fence. Its chunks on other chains can be read.
+    pub unfenced: BTreeMap<InodeId, BTreeSet<ChainId>>,
 }
 
 impl Jobs {
@@ -130,6 +134,7 @@ impl Volume {
         let running = self.jobs.running.remove(&inode).expect("each job finishes once");
         // An append's failure is in its own outcome, and says nothing of the calls that queued behind it.
         let was_awaited = !matches!(running, Running::Write { appends: 1.., .. });
+        self.jobs.unfenced.remove(&inode);
         match (running, &result) {
             (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
@@ -145,6 +150,10 @@ impl Volume {
                 self.set_needs_fence(inode, *error == JobError::FencedOneCopy);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
                 self.add_taint(inode, Taint::DirtyTail);
+            }
+            (Running::Repair, Err(JobError::Unfenced(chains))) => {
+                self.jobs.unfenced.insert(inode, chains.clone());
+                self.jobs.unfenced.retain(|&file, _| self.tree.taint(file) == Taint::Suspect);
             }
             (Running::Repair, Err(_)) => {}
             (Running::Copy { .. }, Ok(copy)) => {
@@ -209,13 +218,32 @@ impl Volume {
         }
         self.jobs.last_failure(inode)?;
         self.stop_writers(inode, None)?;
+        self.start_repair(inode);
+        if self.jobs.is_busy(inode) { Err(self.waiters.block(inode)) } else { Ok(()) }
+    }
+
+    /// The chains that still lack a fence, if the file is suspect and can be read elsewhere.
+    pub(super) fn unfenced_chains(&self, inode: InodeId) -> Option<&BTreeSet<ChainId>> {
+        self.jobs.unfenced.get(&inode).filter(|_| self.tree.taint(inode) == Taint::Suspect)
+    }
+
+    /// Tries again to fence a file that has [unfenced chains](Self::unfenced_chains). Its readers may stay.
+    pub(super) fn continue_repair(&mut self, inode: InodeId) {
+        if self.unfenced_chains(inode).is_some() && !self.jobs.is_busy(inode) {
+            self.start_repair(inode);
+        }
+    }
+
+    /// Starts the job that a tainted file needs, or clears the taint if it needs none.
+    fn start_repair(&mut self, inode: InodeId) {
+        let needs_fence = self.tree.inodes[&inode].record.is_restored();
         let size = self.tree.inodes[&inode].record.size;
         // Truncate now, while no client has the layout cached: readers may come back before the job ends.
         self.truncate(inode, size);
         let frozen = self.tree.frozen_boundary(inode);
         let fences_all = needs_fence || self.tree.taint(inode) == Taint::Suspect;
         if let Some(boundary) = frozen.filter(|_| !fences_all) {
-            return Err(self.start_copy(inode, boundary));
+            return self.start_copy(inode, boundary);
         }
         let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
@@ -235,11 +263,10 @@ impl Volume {
         if fence.is_empty() {
             self.set_needs_fence(inode, false);
             self.change(Change::WriteEpoch { inode, write_epoch: None });
-            return Ok(());
+            return;
         }
         let epoch = self.next_epoch();
         self.start(inode, epoch, Work::Repair { fence, trim }, Running::Repair);
-        Err(self.waiters.block(inode))
     }
 
     /// Records whether all the file's chains must be fenced before its next write, as after a restore.
@@ -251,12 +278,11 @@ impl Volume {
 
     /// Trims the file's last chunk, which is frozen, by copying the bytes that it keeps. That needs no fence: nobody
     /// has been allowed to patch the frozen chunk, and no earlier writer knows of the copy.
-    fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place)) -> AttemptError {
+    fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place)) {
         let (epoch, chunk) = (self.next_epoch(), self.tree.origins(inode).chunk(inode, place, index));
         let length = (self.tree.inodes[&inode].record.size % u64::from(CHUNK_BYTES)) as u32;
         let work = Work::Copy { chain: place.chain, chunk, length };
         self.start(inode, epoch, work, Running::Copy { generation: epoch.0 });
-        self.waiters.block(inode)
     }
 
     fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
@@ -296,7 +322,7 @@ impl Volume {
 
 fn reported(error: JobError) -> Option<Error> {
     match error {
-        JobError::Stalled | JobError::Untrimmed | JobError::FencedOneCopy => None,
+        JobError::Stalled | JobError::Unfenced(_) | JobError::Untrimmed | JobError::FencedOneCopy => None,
         JobError::NoSpace => Some(Error::NoSpace),
         JobError::Damaged | JobError::LostBlock => Some(Error::Damaged),
     }

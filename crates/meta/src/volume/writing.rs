@@ -63,6 +63,9 @@ impl Volume {
 
     pub(super) fn add_taint(&mut self, inode: InodeId, taint: Taint) {
         self.cancel_placements(inode);
+        if self.tree.taint(inode) < Taint::Suspect {
+            self.jobs.unfenced.remove(&inode);
+        }
         let write_epoch = self.tree.write_epochs.get(&inode).copied().unwrap_or_default();
         if write_epoch.taint < taint {
             self.set_write_epoch(inode, WriteEpoch { taint, ..write_epoch });
@@ -75,7 +78,7 @@ impl Volume {
     }
 
     /// Succeeds once no write that may still land can overtake a later call. The fence itself need not be in place,
-    /// since no lease on a suspect file is granted before it is. So this does not wait for the file's chains.
+    /// since nobody may use a chunk of a suspect file before it is. So this does not wait for the file's chains.
     ///
     /// `leaving` is a client that begins no more calls under its mode. Those in flight may be waiting for a chain.
     pub(super) fn await_fence(&mut self, inode: InodeId, leaving: Option<ClientId>) -> Attempt {

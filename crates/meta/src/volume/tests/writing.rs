@@ -82,6 +82,32 @@ fn a_fenced_file_can_be_read_before_it_is_trimmed_but_cannot_grow() {
 }
 
 #[test]
+fn a_lost_writers_chunks_can_be_read_once_their_own_chains_are_fenced() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    let inode = owned.inode;
+    rig.call(A, commit(&owned, 2 * CHUNK, AfterCommit::Keep)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    let read = rig.send(B, acquire(inode, Want::Read));
+    assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER), None);
+    repair(&mut rig);
+    rig.finish(Err(JobError::Unfenced([ChainId(1)].into())));
+    assert_eq!(info(rig.answer(read).unwrap()).grant, Some((LeaseMode::SharedRead, Layout::default())));
+
+    let chunks = |reply| Vec::from_iter(info(reply).grant.unwrap().1.places().map(|(index, _)| index));
+    let both = rig.send(B, Operation::Locate { inode, bytes: 0..CHUNK + 1 });
+    for _ in 0..2 {
+        assert_eq!(chunks(rig.call(B, Operation::Locate { inode, bytes: 0..CHUNK })), [0]);
+        assert_eq!(repair(&mut rig), (vec![ChainId(0), ChainId(1)], None));
+        rig.finish(Err(JobError::Unfenced([ChainId(1)].into())));
+        assert!(rig.answer(both).is_none());
+    }
+    repair(&mut rig);
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(chunks(rig.answer(both).unwrap()), [0, 1]);
+}
+
+#[test]
 fn a_file_that_was_fenced_on_one_copy_is_fenced_again_for_its_next_writer() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "file");
