@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [Chunks that were punched out still count against the quota](punched-chunks-still-count.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
@@ -247,6 +246,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
+| [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |

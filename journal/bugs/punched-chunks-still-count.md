@@ -1,13 +1,16 @@
-# Chunks that were punched out still count against the quota
+# Chunks that were punched out still counted against the quota
 
-**Status:** open. **Kind:** broken promise. **Area:** other.
+**Status:** fixed. **Kind:** broken promise. **Area:** other.
 
-**How it shows.** A program writes 32 MiB under a quota of 40 MiB, and punches out 28 MiB. The drives free that space, but `du` still counts it, and a new file of 32 MiB gives `EDQUOT`.
-Truncating or removing the file gives the quota back.
+**How it showed.** A program wrote 32 MiB under a quota of 40 MiB, and punched out 28 MiB. The drives freed that space, but `du` still counted it, and a new file of 32 MiB gave `EDQUOT`.
 
-**Cause.** A punch empties each chunk on its chain, and leaves it bound. Meta counts bound chunks.
+**Cause.** A punch emptied each chunk on its chain, and left it bound. Meta counts bound chunks.
 
-**Why it is open.** No fix has been tried. Meta would have to unbind the chunks and end the write epoch, or the owner could create one again under the identifier that is about to be deleted.
-That recalls the caller's own lease while its kernel has the file's pages locked, as a truncate does.
+**Fix.** The owner remembers the chunks that a punch has emptied, until they are written or preallocated again. The commit that ends its ownership names them, and meta unbinds them.
+No earlier commit may, or the owner could create one again under the identifier that is being deleted.
+The owner gives the file up in the background after such a punch, because that drops the file's pages, which the kernel has locked during the call.
 
-**Test.** `test_a_punch_gives_back_the_quota_of_whole_chunks` in `testing/regressions/test_posix_gaps.py`.
+**Cost.** Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
+An empty chunk still counts if the host dies in that moment, if no single punch covered it, or if the layout has 16,384 runs. Punching it again gives it back, except in the last case.
+
+**Test.** `test_a_punch_gives_back_the_quota_of_whole_chunks` and the next test in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.

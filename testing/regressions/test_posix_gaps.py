@@ -17,6 +17,8 @@ from harness import (
     in_thread,
     known_issue,
     libc,
+    read_file,
+    wait_until,
     write_file,
 )
 
@@ -83,7 +85,6 @@ def test_space_that_fallocate_set_aside_past_the_end_can_be_given_back(lab, call
     expect(outcome == 0, f"beside a file of 1 MiB, reserving 32 of 40 MiB gives {outcome!r}")
 
 
-@known_issue("punched-chunks-still-count")
 def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     lab.up(mounts=1)
     lab.admin("quota", "--bytes", "40M")
@@ -93,6 +94,19 @@ def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     os.close(descriptor)
     outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
+
+
+def test_chunks_that_are_written_again_after_a_punch_keep_their_bytes(lab):
+    lab.up(cache_mib=0)
+    descriptor = os.open(lab.path(0, "log"), os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, os.urandom(12 * MIB))
+    for turn in range(40):
+        assert allocate(descriptor, 0, 12, PUNCH_HOLE | KEEP_SIZE) == 0
+        offset, record = turn % 3 * 4 * MIB, os.urandom(100)
+        os.pwrite(descriptor, record, offset)
+        found = read_file(lab.path(1, "log"))
+        expect(found == (bytes(offset) + record).ljust(12 * MIB, b"\0"), f"turn {turn} has other bytes")
+    wait_until(lambda: os.fstat(descriptor).st_blocks * 512 <= 4 * MIB, "the punched chunks do not count")
 
 
 def fill(path):

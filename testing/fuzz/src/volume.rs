@@ -279,7 +279,7 @@ impl Rig<'_> {
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
                 let commit =
-                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then };
+                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then, emptied: Vec::new() };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
             Step::OrderDirect(client, inode, length) => {

@@ -333,6 +333,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             bound,
             discarded,
             after: then,
+            emptied: Vec::new(),
         }),
         Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0 },
         Operation::Reserve { inode, epoch, bytes: 0..9 },

@@ -14,7 +14,7 @@ use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
-use crate::piece::{Piece, indexes, piece_of};
+use crate::piece::{CHUNK, Piece, indexes, piece_of};
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// How long the space of a removed file may take to begin to show as free.
@@ -52,7 +52,10 @@ impl Client {
             // Zero the range after growing the file, or an append could land in the range and stay there.
             if !action.is_empty() {
                 let has_grown = !mode.contains(KEEP_SIZE);
-                self.core.zero_range(file, range).map_err(|error| error.after_change_if(has_grown))?;
+                let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
+                self.core
+                    .zero_range(file, range, is_punch)
+                    .map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
         })
@@ -65,6 +68,11 @@ impl Core {
     fn preallocate(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
         // A client that has started without the cluster does not yet know the free space.
         inode.session.wait_until_connected()?;
+        // Meta sets nothing aside for a chunk that is still bound, so such a chunk must stay bound.
+        let mut state = inode.state.lock();
+        state.owner.iter_mut().for_each(|owner| owner.emptied.unbind(indexes(range)));
+        inode.wait_while(&mut state, |state| state.committing_epoch.is_some())?;
+        drop(state);
         let began = Instant::now();
         let (mut most_free, mut grew_at) = (0, began);
         loop {
@@ -100,8 +108,9 @@ impl Core {
         }
     }
 
-    /// Makes a range read as zeros. Chunks that it covers to their ends give their space back.
-    fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
+    /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch
+    /// those that it covers wholly give back their quota too.
+    fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>, is_punch: bool) -> Result<()> {
         let inode = &file.inode;
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
@@ -112,9 +121,9 @@ impl Core {
             state.frozen.check_not_lost(&range)?;
             if let Some(missing) = state.missing_quota_to_punch(&range) {
                 quota::ask(inode, &mut state, missing)?;
-            } else if let Some(outcome) =
-                self.with_drained(inode, &mut state, |state| self.zero_drained_range(inode, state, &range))?
-            {
+            } else if let Some(outcome) = self.with_drained(inode, &mut state, |state| {
+                self.zero_drained_range(inode, state, &range, is_punch)
+            })? {
                 break outcome?;
             }
         }
@@ -124,6 +133,11 @@ impl Core {
             self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
             file.check_writes(&state)?;
         }
+        if state.owner.as_ref().is_some_and(|owner| !owner.emptied.is_empty()) {
+            // Meta unbinds them when the ownership ends. That drops the file's pages, which the caller's kernel has locked.
+            let (core, inode) = (self.clone(), inode.clone());
+            self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
+        }
         Ok(())
     }
 
@@ -132,6 +146,7 @@ impl Core {
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         range: &Range<u64>,
+        is_punch: bool,
     ) -> Result<()> {
         let size = state.attributes.size;
         let range = range.start..range.end.min(size);
@@ -168,7 +183,12 @@ impl Core {
             let outcome = interrupt::shielded(|| zero_chunk(state, chunk));
             record_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
-        })
+        })?;
+        if let Some(owner) = state.owner_at(epoch).filter(|_| is_punch) {
+            let end = if range.end == size { size.div_ceil(CHUNK) } else { range.end / CHUNK };
+            owner.emptied.overlay(&layout.slice(range.start.div_ceil(CHUNK)..end));
+        }
+        Ok(())
     }
 }
 

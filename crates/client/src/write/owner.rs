@@ -23,7 +23,7 @@ use super::owner_state::Owner;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::piece::{CHUNK, Piece, pieces};
+use crate::piece::{CHUNK, Piece, indexes, pieces};
 use crate::{Error, Result, interrupt};
 
 impl State {
@@ -57,6 +57,7 @@ impl State {
             owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;
             owner.has_grown |= grows;
+            owner.emptied.unbind(indexes(&(start..end)));
         }
     }
 }

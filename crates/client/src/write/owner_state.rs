@@ -43,6 +43,8 @@ pub(crate) struct Owner {
     /// Rises before and after each patch that punches a hole. Such a patch bypasses the outbox, and so does not wait
     /// for readers.
     pub(super) punches: u64,
+    /// The chunks that a punch has emptied, and that nothing has been written to since.
+    pub(super) emptied: Layout,
     /// The sizes, inside a chunk, to which meta may [truncate the file](super::durable_eof) if this host is lost. There
     /// are two while a commit is in flight.
     pub(super) durable_eofs: Vec<u64>,
@@ -69,6 +71,7 @@ impl Owner {
             has_failed: false,
             has_gone_ahead: false,
             punches: 0,
+            emptied: Layout::default(),
             durable_eofs: Vec::new(),
         }
     }
@@ -124,10 +127,13 @@ impl Owner {
                 bound,
                 discarded,
                 after: AfterCommit::Abandon,
+                emptied: Vec::new(),
             };
         }
         self.has_grown = false;
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
+        let emptied = self.emptied.runs().iter().filter(|_| then != AfterCommit::Keep);
+        let emptied = Vec::from_iter(emptied.map(|run| (run.indexes.start, run.indexes.end)));
         Commit {
             inode,
             epoch,
@@ -136,7 +142,13 @@ impl Owner {
             modified,
             bound,
             discarded,
-            after: then,
+            // A cached layout would name chunks that are being deleted.
+            after: if then == AfterCommit::Cache && !emptied.is_empty() {
+                AfterCommit::Release
+            } else {
+                then
+            },
+            emptied,
         }
     }
 }

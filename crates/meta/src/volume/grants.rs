@@ -23,7 +23,7 @@ use crate::tree::{Record, Taint, for_message};
 /// A layout with more runs is sent only to a client that asks to read or write.
 pub const MAX_UNASKED_RUNS: usize = 64;
 /// A file with more runs is shared even by a lone writer, since each ownership would add a run.
-const MAX_OWNED_RUNS: usize = 16_384;
+pub(super) const MAX_OWNED_RUNS: usize = 16_384;
 
 /// How long the appends to a file with so many runs must pause before their write epoch ends. Each write epoch adds a
 /// run, so the pause grows with the layout. A year of bursts then adds at most 130,000 runs, however they are spaced.

@@ -19,6 +19,7 @@ use catena_wire::meta::{
     AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Unsynced,
 };
 
+use super::grants::MAX_OWNED_RUNS;
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Taint, WriteEpoch};
@@ -27,6 +28,9 @@ use crate::tree::{Change, Taint, WriteEpoch};
 /// is likely to keep growing. A write among holes gets none: it may begin a slice, whose writer will lease
 /// the next chunks.
 const BIND_AHEAD: u64 = 3;
+/// In one commit. Any further runs stay bound.
+const MAX_EMPTIED_RUNS: usize = 1024;
+
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / u64::from(CHUNK_BYTES)..bytes.end.div_ceil(CHUNK_BYTES.into())
@@ -223,6 +227,9 @@ impl Volume {
         });
         self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
         self.spend_preallocation(inode, self.tree.totals.retained_bytes.saturating_sub(retained_bytes));
+        if then == AfterCommit::Release {
+            self.unbind_emptied(inode, &commit.emptied);
+        }
         match then {
             AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {
@@ -234,6 +241,25 @@ impl Volume {
             }
         }
         Ok(())
+    }
+
+    /// Turns empty chunks into holes, which do not count against the quota. Each hole may split a run, so the chunks
+    /// stay if the layout is large.
+    fn unbind_emptied(&mut self, inode: InodeId, emptied: &[(u64, u64)]) {
+        for &(first, end) in emptied.iter().take(MAX_EMPTIED_RUNS) {
+            let file = &self.tree.inodes[&inode];
+            let (chunks, size) = (file.layout.slice(first..end), file.record.size);
+            if file.layout.runs().len() >= MAX_OWNED_RUNS
+                || self.tree.check_layout_fits(inode, &chunks).is_err()
+            {
+                return;
+            } else if !chunks.is_empty() {
+                let preallocated = self.quota_ledger.preallocated_to(inode);
+                self.discard(inode, chunks);
+                self.change(Change::Layout { inode, unbound: first..end, bound: Layout::default() });
+                self.reduce_preallocation(inode, &(0..0), size, preallocated);
+            }
+        }
     }
 
     /// Discards the hedged copies that a writer sent and did not choose.

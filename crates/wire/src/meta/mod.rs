@@ -841,6 +841,10 @@ pub struct Commit {
     pub discarded: Vec<(u64, ChainId)>,
     /// Whether the client stays the owner.
     pub after: AfterCommit,
+    /// The first index and the end of each run of chunks that a punch has emptied. Meta may unbind them, but only if the
+    /// ownership ends: the same owner would create them again under the identifiers that are being deleted.
+    #[serde(default)]
+    pub emptied: Vec<(u64, u64)>,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.

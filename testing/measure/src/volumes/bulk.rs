@@ -152,6 +152,7 @@ impl Session {
                 bound,
                 discarded,
                 after: AfterCommit::Release,
+                emptied: Vec::new(),
             }))
         };
         self.call_all(nodes.iter().map(commit).collect::<Result<Vec<_>>>()?.into_iter())?;

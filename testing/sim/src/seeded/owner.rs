@@ -253,6 +253,7 @@ impl Owner {
             bound,
             discarded,
             after: then,
+            emptied: Vec::new(),
         };
         world.trace(format_args!("{commit:?}"));
         world.coverage.hit(Path::OwnerCommit);

@@ -133,6 +133,7 @@ fn commit(info: &InodeInfo, size: u64, then: AfterCommit) -> Operation {
         bound,
         discarded: vec![],
         after: then,
+        emptied: Vec::new(),
     })
 }
 

@@ -269,6 +269,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             bound: bound.clone(),
             discarded: vec![],
             after: AfterCommit::Keep,
+            emptied: Vec::new(),
         }),
     );
     let batches = rig.volume.seal();

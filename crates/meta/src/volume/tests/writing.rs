@@ -108,6 +108,18 @@ fn a_lost_writers_chunks_can_be_read_once_their_own_chains_are_fenced() {
 }
 
 #[test]
+fn emptied_chunks_are_unbound_only_when_the_ownership_ends() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    for (after, chunks) in [(AfterCommit::Keep, 4), (AfterCommit::Release, 2)] {
+        let Operation::Commit(commit) = commit(&owned, 4 * CHUNK, after) else { unreachable!() };
+        let emptied = vec![(1, 3), (2, 3), (9, 7), (8, u64::MAX)];
+        rig.call(A, Operation::Commit(Commit { emptied, ..commit })).unwrap();
+        assert_eq!(rig.volume.tree.inodes[&owned.inode].layout.chunk_count(), chunks);
+    }
+}
+
+#[test]
 fn a_file_that_was_fenced_on_one_copy_is_fenced_again_for_its_next_writer() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "file");
@@ -178,6 +190,7 @@ fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
         bound,
         discarded,
         after: AfterCommit::Cache,
+        emptied: Vec::new(),
     };
     rig.call(A, Operation::Commit(commit)).unwrap();
 
@@ -293,6 +306,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
             bound,
             discarded: vec![],
             after: then,
+            emptied: Vec::new(),
         }),
     )
     .unwrap();

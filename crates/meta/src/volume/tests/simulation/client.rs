@@ -396,6 +396,7 @@ impl Client {
                     bound,
                     discarded: vec![],
                     after: then,
+                    emptied: Vec::new(),
                 };
                 self.call(vec![], Operation::Commit(commit));
             }
@@ -433,6 +434,7 @@ impl Client {
                     bound,
                     discarded: vec![],
                     after: then,
+                    emptied: Vec::new(),
                 }),
             );
         }
