@@ -112,6 +112,16 @@ impl Calls {
         (awaited.count(), oldest.map_or(Duration::ZERO, |began| began.elapsed()))
     }
 
+    /// The oldest request that is being served, and how long it has taken.
+    pub fn oldest(&self) -> Option<(InHeader, Duration)> {
+        let table = self.table.lock();
+        table
+            .entries
+            .values()
+            .min_by_key(|entry| entry.began)
+            .map(|entry| (entry.header, entry.began.elapsed()))
+    }
+
     #[cfg(test)]
     pub fn is_interrupted(&self, unique: u64) -> bool {
         self.table.lock().entries[&unique].interrupt.is_raised()

@@ -194,7 +194,6 @@ impl Server {
             if began.elapsed() > QUIESCE_TIMEOUT {
                 bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`");
             }
-            tracing::info!("calls in flight delay the handover");
             std::thread::sleep(QUIESCE_RETRY_PAUSE);
         }
     }

@@ -123,7 +123,11 @@ impl Workers {
         if has_no_waiters && poll(limit, is_idle) {
             return Some(stopped_at);
         }
+        let oldest = self.calls.oldest().map(|(header, age)| (header.opcode, header.node, age));
         self.resume();
+        tracing::info!(
+            "calls in flight delay the handover; the oldest one's opcode, node and age: {oldest:?}"
+        );
         None
     }
 
