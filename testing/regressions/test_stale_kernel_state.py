@@ -248,6 +248,29 @@ def test_reading_reaches_each_unsynced_way_of_growing_a_file(lab, opened):
         expect(len(read_asynchronously(reader, size - 1, 2)) == 1, f"a read stops short after {name}")
 
 
+def test_a_mount_can_be_upgraded_while_it_opens_files_that_another_host_extends(lab):
+    lab.up()
+    is_done = False
+
+    def extend(descriptor):
+        while not is_done:
+            os.write(descriptor, b"more")
+
+    def reopen(path):
+        while not is_done:
+            os.close(os.open(path, os.O_RDWR))
+
+    threads = []
+    for here, there in (lab.paths(f"file-{index}") for index in range(16)):
+        threads += [in_thread(extend, os.open(there, os.O_WRONLY | os.O_CREAT)), in_thread(reopen, here)]
+    for _ in range(3):
+        remount = lab.catena("remount", lab.path(0), check=False)
+        expect(remount.status == 0, remount.stderr)
+    is_done = True
+    for thread in threads:
+        thread.result()
+
+
 @pytest.mark.parametrize("fault", ["crash", "remount", "failover"])
 def test_reading_reaches_new_bytes_after_a_fault(lab, fault):
     lab.up()

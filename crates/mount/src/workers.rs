@@ -116,6 +116,7 @@ impl Workers {
         let attempt = self.gate.attempt();
         let has_no_waiters = poll(LOCK_SUSPEND_TIMEOUT, || !self.calls.suspend(opcode::SETLKW, attempt));
         let stopped_at = Instant::now();
+        self.adapter.set_quiescing(true);
         let is_idle = || {
             self.calls.suspend(opcode::READ, attempt);
             self.gate.close()
@@ -134,6 +135,7 @@ impl Workers {
     /// Undoes [`Self::quiesce`].
     pub fn resume(&self) {
         self.calls.end_handover();
+        self.adapter.set_quiescing(false);
         self.gate.open();
     }
 

@@ -5,6 +5,7 @@
 //! once a second, since nothing is announced by the previous release, or to a host that is cut off.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub struct Growth {
     files: Arc<Files>,
     /// Shared while a size is raised. A handover takes it, since a successor must know every size.
     pub raising: RwLock<()>,
+    /// Set while a handover keeps requests from being received, including the one that takes an inode lock.
+    pub is_quiescing: AtomicBool,
     pub inode_locks: Arc<InodeLocks>,
 }
 
@@ -37,8 +40,13 @@ pub fn follows(flags: i32) -> bool {
 
 impl Growth {
     pub fn start(client: Client, files: Arc<Files>) -> std::io::Result<Arc<Self>> {
-        let growth =
-            Arc::new(Self { client, files, raising: RwLock::default(), inode_locks: Arc::default() });
+        let growth = Arc::new(Self {
+            client,
+            files,
+            raising: RwLock::default(),
+            is_quiescing: AtomicBool::new(false),
+            inode_locks: Arc::default(),
+        });
         let (told, weak): (Weak<Self>, _) = (Arc::downgrade(&growth), Arc::downgrade(&growth));
         growth.client.on_new_size(move |inode| told.upgrade().iter().for_each(|it| it.catch_up(inode)));
         let repeat = move || {
@@ -93,8 +101,7 @@ impl Growth {
     fn exclude_writes(&self, inode: InodeId, node: u64) -> Option<InodeLock> {
         let may_wait = |waited| {
             let limit = if self.files.is_resizing(node) { MAX_WAIT_FOR_CALL } else { MAX_WAIT_FOR_LOCK };
-            // No request is served during a handover.
-            waited < limit && !self.raising.is_locked_exclusive()
+            waited < limit && !self.is_quiescing.load(Relaxed)
         };
         self.client.is_open_for_writing(inode).then(|| self.inode_locks.take(node, may_wait))?
     }

@@ -44,6 +44,11 @@ impl Adapter {
         self.baselines.prepare_hand_over();
     }
 
+    /// Call when requests stop being received for a handover, and when it is called off.
+    pub fn set_quiescing(&self, is_quiescing: bool) {
+        self.growth.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Saves the state that a crash would lose. No request may be in progress.
     pub fn hand_over(&self) -> anyhow::Result<HandedOver<'_>> {
         let _raising =
