@@ -233,19 +233,23 @@ fn events<Step>(calls: &[Call], steps: impl Fn(&Call) -> Vec<Step>) -> Vec<Event
 }
 
 /// Meta may have granted a lock to a host that then expired before it heard so. The lock is gone once the call has failed.
+/// A call that outlasts a lease may instead ask again, and be granted the lock a second time.
 fn events_of_failed_locks(calls: &[Call], inode: u64) -> Vec<Event<attributes::Step>> {
     let mut events = Vec::new();
     for (index, call) in calls.iter().enumerate() {
         if let Request::Lock(LockKind::Read | LockKind::Write) = call.request
             && call.inode == Some(inode)
             && call.may_expire()
-            && call.errno() == Some(libc::EIO)
+            && let outlasts_lease = call.time.end - call.time.start >= catena_wire::meta::SESSION_LEASE
+            && (call.errno() == Some(libc::EIO) || call.errno().is_none() && outlasts_lease)
             && let Some(grant) = attributes::step(call, &Answer::Done)
         {
             let after = call.time.end + Duration::from_nanos(1);
             let release = attributes::Step::Unlock { thread: call.thread };
             events.push(Event { call: index, step: grant, time: call.time.clone(), is_optional: true });
-            events.push(Event { call: index, step: release, time: after..after, is_optional: false });
+            if call.errno().is_some() {
+                events.push(Event { call: index, step: release, time: after..after, is_optional: false });
+            }
         }
     }
     events

@@ -311,3 +311,18 @@ fn many_concurrent_changes_that_are_seen_late_or_never_get_a_verdict() {
     assert!(is_explained(SMALL, &history(44)));
     assert!(matches!(check(SMALL, &history(0)), Verdict::Wrong(_)));
 }
+
+#[test]
+fn only_a_lock_call_that_outlasts_its_hosts_lease_may_be_granted_twice() {
+    let lock = |thread, time, answer| call(thread, time, Request::Lock(LockKind::Write), answer);
+    let history = |end| {
+        [
+            Call { is_frail: true, ..lock(0, 1..end, Answer::Done) },
+            lock(1, 2..3, Answer::Failed(libc::EAGAIN)),
+            lock(1, end - 4..end - 3, Answer::Done),
+            call(1, end - 2..end - 1, Request::Lock(LockKind::Unlock), Answer::Done),
+            lock(1, end + 1..end + 2, Answer::Failed(libc::EAGAIN)),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(13_000)) && !is_explained(SMALL, &history(5_000)));
+}
