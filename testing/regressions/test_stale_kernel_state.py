@@ -892,6 +892,35 @@ def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_sho
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
 
 
+@known_issue("sendfile-gives-zeros-past-the-end")
+def test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_truncate(lab):
+    lab.up(hidden_callers=True)
+    for number in range(20):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"a" * 345)
+        ours = os.open(here, os.O_RDWR)
+        os.truncate(here, 54_000)
+        os.truncate(there, 2000)
+        found = sent(ours, 500, 50_000)
+        expect(len(found) == 1500, f"from 1500 bytes before the end, sendfile gives {summary(found)}")
+
+
+@known_issue("sendfile-gives-zeros-past-the-end", sometimes=True)
+def test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened(lab):
+    lab.up()
+    size = 5 * MIB + 290_000
+    for number in range(100):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"")
+        os.truncate(there, 9 * MIB)
+        ours, end = os.open(here, os.O_RDONLY), 4 * MIB
+        os.truncate(there, size)
+        while found := spliced(ours, end, 16 * PAGE):
+            end += len(found)
+        os.close(ours)
+        expect(end == size, f"splice gives {end - size} bytes past the end")
+
+
 def test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core(lab):
     lab.up()
     here, there = lab.paths("file")
