@@ -945,9 +945,10 @@ def test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_si
     here, there = lab.paths("file")
     write_file(there, b"old")
     reader, writer = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
-    ours, core = os.open(here, os.O_WRONLY), {max(os.sched_getaffinity(0))}
+    core = {max(os.sched_getaffinity(0))}
     lab.signal(signal.SIGSTOP, "meta-0")
-    truncating = in_thread(os.ftruncate, ours, 0).settle(0.1)
+    # If this host had the file open for writing, the raise would wait up to a second for the truncate's lock.
+    truncating = in_thread(os.truncate, f"/proc/self/fd/{reader}", 0).settle(0.1)
     # At this priority, a thread that wakes waits for a second or so behind each busy process on its core.
     os.sched_setscheduler(truncating.pid, os.SCHED_IDLE, os.sched_param(0))
     busy = [lab.spawn("sh", "-c", "while :; do :; done") for _ in range(2)]
