@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
+| [A mount that keeps crashing holds up other hosts' writes that extend its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
