@@ -86,7 +86,7 @@ def test_asynchronous_writes_go_on_beside_a_mapping_of_a_renamed_file(lab):
 
     def write():
         writes = [AsyncIo.write(after, bytes(PAGE), 16 * MIB + number * PAGE) for number in range(512)]
-        return sum(write.wait() for write in writes)
+        return sum(write.wait(destroys=False) for write in writes)
 
     outcome = attempt(write, seconds=40)
     expect(outcome == 512 * PAGE, f"512 asynchronous writes give {outcome!r}")

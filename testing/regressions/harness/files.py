@@ -107,11 +107,12 @@ class AsyncIo:
         buffer[:] = data
         return cls(cls.WRITE, descriptor, buffer, offset, flags)
 
-    def wait(self):
-        """How many bytes it read or wrote."""
+    def wait(self, destroys=True):
+        """How many bytes it read or wrote. Destroying its context can take 50 ms, and may be left to exit."""
         event = ctypes.create_string_buffer(32)
         checked(libc.syscall(self.GET_EVENTS, self.context, c_long(1), c_long(1), event, None))
-        libc.syscall(self.DESTROY, self.context)
+        if destroys:
+            libc.syscall(self.DESTROY, self.context)
         count = struct.unpack("QQqq", event.raw)[2]
         if count < 0:
             raise OSError(-count, os.strerror(-count))
