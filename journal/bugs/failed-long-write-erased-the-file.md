@@ -10,6 +10,6 @@ But it had ruled out the old size when it answered the first part, so it took th
 **Fix.** If a file has had a request that may be a part of a longer call, and a request has failed, its next `ftruncate` is ambiguous at any size.
 
 **Cost.** The parts that succeeded stay in the file, even if the error is `EINTR`. After such a failure, a hidden caller's next `ftruncate` gives `EINTR` once.
-The mount keeps the failure only in memory, so a `catena remount` in the instant between it and the truncate would miss it. A crash does not matter, as long as it interrupts one of the requests: their descriptor can then truncate nothing.
+The failure is [saved for the next serving process](remount-forgot-a-failed-long-write.md). A request that a crash interrupts needs no record, since its descriptor can then truncate nothing.
 
 **Test.** `test_a_long_asynchronous_append_that_fails_in_part_does_not_erase_another_hosts_bytes` in `testing/regressions/test_inspected_callers.py`.

@@ -385,3 +385,19 @@ def test_a_hidden_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
     found = read_file(path)
     expected = b"head".ljust(20 * MIB, b"\0") + b"X" if outcome == 1 else b"head"
     expect(found == expected, f"{outcome!r} left {summary(found)}")
+
+
+@pytest.mark.parametrize("replacement", ["remount", "crash"])
+def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab, replacement):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    write_file(there, b"theirs", 0)
+    lab.admin("quota", "--bytes", "24M")
+    # Nothing can hold the kernel up between an asynchronous write and its truncate. A synchronous one has none, so
+    # the test sends the same request itself.
+    assert 0 < os.write(descriptor, b"x" * 8 * CHUNK) < 8 * CHUNK
+    attempt(os.fsync, descriptor)
+    lab.catena("remount", lab.path(0)) if replacement == "remount" else lab.crash("mount-0")
+    libc.ftruncate(descriptor, 0)
+    expect(read_file(there, 0, 6) == b"theirs", "the truncate has erased the other host's bytes")

@@ -9,8 +9,6 @@
 //! If one part of a long write fails, the kernel's size stays as it was, although the other parts have been counted in the
 //! mount's record of it. So after such a failure, a truncate to any size may be the kernel's.
 
-use std::mem::take;
-
 use catena_client::{AttributeChanges, InodeId, NewTime};
 use rustix::io::Result;
 
@@ -26,8 +24,7 @@ impl Adapter {
         header: InHeader,
         changes: AttributeChanges,
     ) -> Result<AttributeChanges> {
-        let may_follow_failed_part =
-            self.files.long_writes(node, |long| take(&mut long.has_come) & take(&mut long.has_failure));
+        let may_follow_failed_part = self.files.take_failed_part(node);
         let may_be_kernels = |&size: &u64| may_follow_failed_part || self.files.may_have_had_size(node, size);
         let Some(size) = changes.size.filter(may_be_kernels) else {
             return Ok(changes);

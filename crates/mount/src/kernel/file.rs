@@ -1,6 +1,7 @@
 //! The state that [`files`](super::files) keeps for one FUSE node, and how a successor process gets it.
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use catena_client::Attributes;
 use serde::{Deserialize, Serialize};
 
 use super::access::Access;
-use super::records::{FILE, Records, Saved};
+use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::Sizes;
 use crate::fuse::caller;
@@ -80,8 +81,6 @@ pub struct LongWrites {
     pub in_progress: u32,
     /// One may have come since the last `ftruncate`.
     pub has_come: bool,
-    /// A request of any length has failed since then.
-    pub has_failure: bool,
 }
 
 impl KernelFile {
@@ -169,6 +168,8 @@ pub struct SavedFile {
     state: KernelFile,
     resizing: Option<Box<Resizing>>,
     saved: Saved,
+    /// Present if a write has failed, and the kernel may have yet to send the truncate that follows.
+    failed_write: Option<Saved>,
 }
 
 struct Resizing {
@@ -181,7 +182,7 @@ struct Resizing {
 impl SavedFile {
     /// The first change saves it.
     pub fn new(state: KernelFile) -> Box<Self> {
-        Box::new(Self { state, resizing: None, saved: Saved::default() })
+        Box::new(Self { state, resizing: None, saved: Saved::default(), failed_write: None })
     }
 
     /// The files that earlier processes saved, by node.
@@ -194,10 +195,14 @@ impl SavedFile {
                 state.written_at = Some(now);
                 state.may_exceed_latest = true;
                 state.long_writes.has_come = true;
-                (node, Box::new(Self { state, resizing: None, saved }))
+                (node, Box::new(Self { state, resizing: None, saved, failed_write: None }))
             })?;
-        let mut files = HashMap::with_capacity(count);
+        let mut files = HashMap::<_, Box<Self>>::with_capacity(count);
         files.extend(inherited);
+        for found in records.inherit::<u64>(FAILED_WRITE) {
+            let (node, saved) = found?;
+            files.entry(node).and_modify(|file| file.failed_write = Some(saved));
+        }
         Ok(files)
     }
 
@@ -222,6 +227,18 @@ impl SavedFile {
     /// For a change after which the record is still right, even if it allows more than it must.
     pub fn narrow<T>(&mut self, change: impl FnOnce(&mut KernelFile) -> T) -> T {
         change(&mut self.state)
+    }
+
+    /// Call before the error is sent.
+    pub fn note_failed_write(&mut self, node: u64, records: &Records) {
+        if self.failed_write.is_none() {
+            records.save(self.failed_write.insert(Saved::default()), FAILED_WRITE, &node);
+        }
+    }
+
+    /// Whether a part of a long write may have failed since this was last asked.
+    pub fn take_failed_part(&mut self) -> bool {
+        take(&mut self.state.long_writes.has_come) & self.failed_write.take().is_some()
     }
 
     pub fn is_resizing(&self) -> bool {

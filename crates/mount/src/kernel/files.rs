@@ -178,10 +178,14 @@ impl Files {
     }
 
     pub fn note_failed_write(&self, node: u64, bytes: u64) {
-        self.long_writes(node, |long| {
-            long.has_failure = true;
-            long.has_come |= bytes >= self.device.min_part_bytes();
+        self.table.lock().entry(node).and_modify(|file| {
+            file.narrow(|file| file.long_writes.has_come |= bytes >= self.device.min_part_bytes());
+            file.note_failed_write(node, &self.records);
         });
+    }
+
+    pub fn take_failed_part(&self, node: u64) -> bool {
+        self.table.lock().get_mut(&node).is_some_and(|file| file.take_failed_part())
     }
 
     pub fn long_writes<T: Default>(&self, node: u64, change: impl FnOnce(&mut LongWrites) -> T) -> T {

@@ -23,6 +23,7 @@ const IN_USE: Kind = Kind(20);
 const COMPLETE: Kind = Kind(21);
 pub const NODE: Kind = Kind(22);
 pub const FILE: Kind = Kind(23);
+pub const FAILED_WRITE: Kind = Kind(40);
 pub const PAGE_HASHES: Kind = Kind(24);
 pub const RECENT_PAGE_COPIES: Kind = Kind(39);
 pub const RETRY: Kind = Kind(25);

@@ -1,0 +1,15 @@
+# A remount during a failing long write erased other hosts' synced bytes
+
+**Status:** fixed. **Kind:** lost data. **Area:** the kernel's cache.
+
+**How it showed.** An `io_submit` of 32 MiB was in flight when `catena remount` began, and one of its parts failed for the quota. In four tries of four, the file lost the bytes that another host had synced.
+
+**Cause.** The mount [refuses the truncate](failed-long-write-erased-the-file.md) that the kernel sends after such a failure, but kept the failure only in memory.
+A remount lets the calls in flight finish and holds up new ones, so the old process saw the failure and the new one got the truncate. A crash between the two did the same.
+
+**Fix.** A failed write is saved in the recovery table before its error is sent, as a record of a new kind. The file's next `ftruncate` removes it.
+
+**Cost.** One record for each file that has had a failed write. A new process does not know whether that write was long, so a hidden caller's next `ftruncate` of such a file gives `EINTR` once.
+The previous release neither writes nor reads the record.
+
+**Test.** `test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed` in `testing/regressions/test_inspected_callers.py`.
