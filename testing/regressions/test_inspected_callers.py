@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import select
 import signal
 import struct
 import threading
@@ -31,7 +32,8 @@ from harness import (
 )
 
 RWF_NOAPPEND = 0x20
-IO_URING_SETUP, IORING_OFF_SQES, IORING_OP_WRITE = 425, 0x10000000, 23
+IO_URING_SETUP, IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
+IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
 MAP_32BIT = 0x40
 
 
@@ -118,7 +120,12 @@ def test_appends_go_to_the_end_after_a_truncate_has_overtaken_an_asynchronous_wr
 @pytest.mark.parametrize("has_ring", [False, True])
 def test_an_append_that_is_not_found_is_refused_once_only_if_its_process_has_a_ring(lab, has_ring):
     def append():
-        return checked(libc.write(descriptor, data, 4))
+        may_start.wait()
+        count = libc.write(descriptor, data, 4)
+        if has_ring and count < 0 and ctypes.get_errno() == errno.EINTR:
+            expect(read_file(there) == b"theirs", "the refused append has changed the file")
+            count = libc.write(descriptor, data, 4)
+        return checked(count)
 
     lab.up()
     here, there = lab.paths("file")
@@ -135,13 +142,10 @@ def test_an_append_that_is_not_found_is_refused_once_only_if_its_process_has_a_r
     with mmap.mmap(ring, PAGE, offset=IORING_OFF_SQES) if has_ring else contextlib.nullcontext():
         (shown := lab.scratch / "syscall").write_text("-1 0x0 0x0\n")
         may_start = threading.Event()
-        caller = in_thread(lambda: may_start.wait() and append())
+        caller = in_thread(append)
         lab.run("mount", "--bind", shown, f"/proc/{caller.pid}/syscall")
         may_start.set()
         outcome = caller.outcome()
-        if has_ring and isinstance(outcome, InterruptedError):
-            expect(read_file(there) == b"theirs", "the refused append has changed the file")
-            outcome = append()
     expect(outcome == 4 and read_file(there) == b"theirsours", f"the append gives {outcome!r}")
 
 
@@ -387,6 +391,95 @@ def test_a_hidden_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
     expect(found == expected, f"{outcome!r} left {summary(found)}")
 
 
+def write_through_ring(lab, descriptor, data, offset, flags, reused):
+    """Its entry or its vector is `reused` before the mount can look. Returns the kernel's result."""
+    parameters = ctypes.create_string_buffer(120)
+    ring = libc.syscall(IO_URING_SETUP, 1, parameters)
+    if ring < 0:
+        pytest.skip("io_uring is not allowed")
+    tail, completions = (struct.unpack_from("I", parameters, position)[0] for position in (44, 100))
+    queues, entry = mmap.mmap(ring, PAGE), mmap.mmap(ring, 64, offset=IORING_OFF_SQES)
+    buffer = ctypes.create_string_buffer(data)
+    vector = (ctypes.c_size_t * 2)(ctypes.addressof(buffer), len(data))
+    address = ctypes.addressof(vector)
+    struct.pack_into("B3xIQQII", entry, 0, IORING_OP_WRITEV, descriptor, offset, address, 1, flags)
+    struct.pack_into("I", queues, tail, 1)
+    # io_uring polls the file, which takes a request until the kernel knows that the mount has no `poll`.
+    select.select([], [descriptor], [])
+    lab.signal(signal.SIGSTOP, "mount-0")
+    checked(libc.syscall(IO_URING_ENTER, ring, 1, 0, 0, None, 0))
+    if reused == "entry":
+        entry[:] = bytes(64)
+    else:
+        vector[:] = [0, 0]
+    lab.signal(signal.SIGCONT, "mount-0")
+    checked(libc.syscall(IO_URING_ENTER, ring, 0, 1, 1, None, 0))
+    return struct.unpack_from("8xi", queues, completions)[0]
+
+
+@pytest.mark.parametrize("hidden", [False, True])
+def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_reused(lab, hidden):
+    lab.up(hidden_callers=hidden)
+    here, there = lab.paths("file")
+    near, far = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (here, there))
+    # After a truncate, the mount cannot tell from the offset that the caller waits.
+    for size, reused in [(0, "entry"), (0, "vector"), (MIB, "entry"), (MIB, "vector")]:
+        os.truncate(here, size)
+        os.truncate(here, 0)
+        os.write(far, b"theirs")
+        outcome, found = write_through_ring(lab, near, b"ours", 0, 0, reused), read_file(there)
+        expect((outcome, found) == (4, b"theirsours"), f"with the {reused} reused, {outcome} left {found}")
+
+
+@pytest.mark.parametrize(
+    ("reused", "offset"),
+    [
+        ("vector", 4),
+        ("entry", 1),
+        pytest.param("entry", 4, marks=known_issue("noappend-write-is-appended")),
+    ],
+)
+def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused, offset):
+    require_flags(RWF_NOAPPEND)
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"head")
+    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
+    write_file(there, b"theirs", 4)
+    outcome, old = write_through_ring(lab, descriptor, b"X", offset, RWF_NOAPPEND, reused), b"headtheirs"
+    if outcome == -errno.EINTR:
+        expect(read_file(there) == old, "the refused write has changed the file")
+        outcome = write_through_ring(lab, descriptor, b"X", offset, RWF_NOAPPEND, reused)
+    found = read_file(there)
+    expect((outcome, found) == (1, old[:offset] + b"X" + old[offset + 1 :]), f"{outcome} left {found}")
+
+
+@known_issue("noappend-write-is-appended", sometimes=True)
+@pytest.mark.parametrize("is_noappend", [False, True])
+def test_an_asynchronous_write_is_not_taken_for_a_later_append_of_the_same_bytes(lab, is_noappend):
+    def submit():
+        os.read(gate, 1)
+        write = AsyncIo.write(descriptor, b"X", 0, flags)
+        os.pwritev(descriptor, [b"X"], 0, os.RWF_APPEND)
+        return write.wait()
+
+    mode, flags = (os.O_APPEND, RWF_NOAPPEND) if is_noappend else (0, 0)
+    require_flags(flags)
+    lab.up()
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | mode)
+    write_file(there, b"theirs", 0)
+    os.fstat(descriptor)
+    gate, opener = os.pipe()
+    caller = in_process(submit).settle()
+    lab.signal(signal.SIGSTOP, "mount-0")
+    os.write(opener, b"x")
+    caller.settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    outcome, found = caller.outcome(), read_file(there)
+    expect(found == (b"XheirsX" if outcome == 1 else b"theirsX"), f"{outcome!r} left {found}")
+
+
 @pytest.mark.parametrize("replacement", ["remount", "crash"])
 def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab, replacement):
     lab.up(hidden_callers=True)
@@ -394,8 +487,8 @@ def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab,
     descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     write_file(there, b"theirs", 0)
     lab.admin("quota", "--bytes", "24M")
-    # Nothing can hold the kernel up between an asynchronous write and its truncate. A synchronous one has none, so
-    # the test sends the same request itself.
+    # Nothing can hold the kernel up between an asynchronous write and its truncate. A synchronous one
+    # has none, so the test sends the same request itself.
     assert 0 < os.write(descriptor, b"x" * 8 * CHUNK) < 8 * CHUNK
     attempt(os.fsync, descriptor)
     lab.catena("remount", lab.path(0)) if replacement == "remount" else lab.crash("mount-0")

@@ -197,26 +197,6 @@ fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
     assert_eq!(fs::read(&there).unwrap(), b"112233004465");
 }
 
-#[test]
-fn a_rings_write_that_may_have_asked_not_to_append_is_refused_once() {
-    let ring = IoUring::new(2);
-    if lacks(ring.is_ok() && kernel_is_at_least(6, 9), "io_uring with RWF_NOAPPEND") {
-        return;
-    }
-    let (mut ring, (lab, here, there)) = (ring.unwrap(), lab());
-    // A hidden caller's is appended, which has a regression test of its own.
-    if lacks(sees_callers(&lab), "a mount that can inspect its callers") {
-        return;
-    }
-    let (near, far) = (File::options().create(true).append(true).open(&here).unwrap(), open(&there));
-    let mut write = |bytes, flags| without_trace(&mut ring, ring_write(&near, bytes, 0, flags));
-    far.write_all_at(b"00", 0).unwrap();
-    assert_eq!([write(b"1", libc::RWF_NOAPPEND), write(b"1", libc::RWF_NOAPPEND)], [-libc::EINTR, 1]);
-    far.write_all_at(b"22", 2).unwrap();
-    assert_eq!([write(b"3", 0), write(b"3", 0)], [-libc::EINTR, 1]);
-    assert_eq!(fs::read(&there).unwrap(), b"10223");
-}
-
 /// A `stat` between two steps of `io_submit` makes the kernel let go of an append. That is too brief to arrange, but what
 /// then arrives is a write at the old size whose caller has moved on, as here. Neither the descriptor's earlier plain
 /// writes nor the time since the `stat` show that it is no append.

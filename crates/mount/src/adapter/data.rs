@@ -297,7 +297,11 @@ impl Adapter {
         let (handle, offset) = (Handle(request.handle), request.offset);
         let range = offset..offset.saturating_add(request.size.into());
         let (mut expected_size, caller_waits) = self.files.check_write(node, header.unique, &range);
-        let found = LazyCell::new(|| write.write_kind(&self.inspections, caller_waits));
+        let is_near_size = expected_size.is_some();
+        let found = LazyCell::new(|| {
+            let fits_append = is_near_size && self.files.may_be_awaited_append(node, offset);
+            write.write_kind(&self.inspections, caller_waits, fits_append)
+        });
         // The parts of an asynchronous append are served side by side, so each waits for the one before it.
         let is_append = || found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append);
         if expected_size.is_some_and(|size| size != offset) && is_append() {

@@ -6,7 +6,8 @@
 //!
 //! On a descriptor with `O_APPEND`, a write whose request is not found is an append only if its caller has no way to make
 //! asynchronous writes, and waits in a call without `RWF_NOAPPEND`. A hidden caller's write is taken for one, unless the
-//! kernel's size had passed its offset before the caller can have got the inode lock.
+//! kernel's size had passed its offset before the caller can have got the inode lock. So is the write of an io_uring worker
+//! that waits, if no entry of its process has the flag: programs reuse entries and vectors as soon as they have submitted them.
 
 use std::io::IoSlice;
 use std::sync::LazyLock;
@@ -47,11 +48,17 @@ pub struct Received<'request> {
 
 impl Received<'_> {
     /// `None` if the caller's request cannot be found. With `O_APPEND`, that is [`WriteKind::Unknown`] unless the caller is hidden.
-    /// `caller_waits` says that the kernel keeps the calling thread until this write is answered.
+    /// `caller_waits` says that the kernel keeps the calling thread until this write is answered. `fits_append` says that
+    /// an append whose caller waits can have this offset.
     ///
     /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
     /// needs. So the thread that must answer the write does not even ask for such a caller's system call itself.
-    pub fn write_kind(self, inspections: &Inspections, caller_waits: bool) -> Option<WriteKind> {
+    pub fn write_kind(
+        self,
+        inspections: &Inspections,
+        caller_waits: bool,
+        fits_append: bool,
+    ) -> Option<WriteKind> {
         let (Self { header, .. }, without_bytes) = (self, self.without_bytes());
         if self.has_o_append() && !*KERNEL_HAS_NOAPPEND {
             return Some(WriteKind::Append);
@@ -82,7 +89,9 @@ impl Received<'_> {
             }
         }
         let bytes = self.bytes.to_vec();
-        let find = move || Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits);
+        let find = move || {
+            Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits, fits_append)
+        };
         inspections.run(header, find).or(in_doubt)
     }
 
@@ -122,15 +131,25 @@ impl Received<'_> {
         write.flags & libc::RWF_APPEND != 0 || (self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0)
     }
 
-    fn find_in_memory(self, call: SystemCall, caller_waits: bool) -> Option<WriteKind> {
+    fn find_in_memory(self, call: SystemCall, caller_waits: bool, fits_append: bool) -> Option<WriteKind> {
         let memory = CallerMemory::new(self.header.pid);
         if let SystemCall::Write(write) = call
             && let found @ Some(_) = self.classify_sync_write(&memory, write, caller_waits)
         {
             return found;
         }
-        self.classify_queued_write(&memory, &self.queue(&memory, call))
-            .or_else(|| self.is_unseen_append(&memory, call).then_some(WriteKind::Append))
+        let (thread, queue) = (self.header.pid, self.queue(&memory, call));
+        let is_unseen_append = || {
+            if caller::is_io_uring_worker(thread) {
+                fits_append
+                    && queue.iter().all(|write| self.is_append(write))
+                    && (caller_waits || caller::may_await_answer(thread))
+            } else {
+                self.is_unseen_synchronous_append(&memory, call)
+            }
+        };
+        self.classify_queued_write(&memory, &queue)
+            .or_else(|| (self.has_o_append() && is_unseen_append()).then_some(WriteKind::Append))
     }
 
     /// The asynchronous writes among which this request may be.
@@ -146,17 +165,14 @@ impl Received<'_> {
     }
 
     /// For the synchronous appends that are not found, such as a 32-bit process's, or one through another file system.
-    fn is_unseen_append(self, memory: &CallerMemory, call: SystemCall) -> bool {
+    fn is_unseen_synchronous_append(self, memory: &CallerMemory, call: SystemCall) -> bool {
         let thread = self.header.pid;
         let may_be_appending = || match call {
             SystemCall::Write(write) => self.is_append(&write),
             SystemCall::Other => caller::may_await_answer(thread),
             _ => false,
         };
-        self.has_o_append()
-            && !caller::is_io_uring_worker(thread)
-            && !memory.may_have_asynchronous_writes()
-            && may_be_appending()
+        !memory.may_have_asynchronous_writes() && may_be_appending()
     }
 
     /// Whether this request is all of `write`, or one of the parts into which the kernel splits it.
