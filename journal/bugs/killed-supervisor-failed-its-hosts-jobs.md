@@ -7,7 +7,7 @@
 **Cause.** The serving process ended with its supervisor, which closed the last copy of `/dev/fuse`.
 
 **Fix.** The serving process keeps a copy of all that the supervisor holds. If the supervisor dies, it goes on serving, and starts a new one, which adopts it
-(`mount/src/supervisor/succession.rs`). No call waits and no write is lost, nor a SIGTERM that the serving process had passed on. The mount ends only if both processes die at once, or while the previous release serves it.
+(`mount/src/supervisor/succession.rs`). No call waits and no write is lost, nor a SIGTERM that the serving process had passed on. The mount still ends if both processes die at once, or if the supervisor is killed while the previous release serves.
 [A handover](supervisor-killed-in-a-handover-ended-the-mount.md) and [a restart](supervisor-killed-in-a-restart-ended-the-mount.md) are covered. A mount that an earlier release's supervisor started gains this when it is next mounted.
 
 `catena-mount@` has `ExitType=cgroup`, so that systemd 250 or later does not stop the service, and the new supervisor sends `MAINPID=`.
