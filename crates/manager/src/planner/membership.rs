@@ -333,15 +333,21 @@ impl Planner {
     }
 
     /// A write that only an heir has staged was not built on the absentee's, and must not replace those once they have been
-    /// read. The member has all that the heirs have committed, unless the chain still has to compare them.
+    /// read. Unless the member is known to have all that the unreconciled replicas have committed, those become absentees,
+    /// for which the merge counts as a write.
     fn drop_heirs_after_merge(&self, chain: &mut ChainRecord) {
-        let is_proven = self.has_proven_successor(chain);
-        for Membership { target, .. } in chain.heirs.clone() {
-            if !chain.has_absentee(target) && (is_proven || !chain.is_unreconciled(target)) {
-                chain.heirs.retain(|heir| heir.target != target);
-                chain.unreconciled.retain(|replica| replica.target != target);
-                chain.add_former_holder(target);
+        let copies = chain.heirs.iter().chain(&chain.unreconciled).map(|copy| copy.target);
+        let mut dropped = Vec::from_iter(copies.filter(|&target| !chain.has_absentee(target)));
+        if !self.has_proven_successor(chain) {
+            match self.newest_among_members(chain) {
+                Some(newest) => self.record_absentees(chain, newest),
+                None => dropped.retain(|&target| !chain.is_unreconciled(target)),
             }
+        }
+        for target in dropped {
+            chain.heirs.retain(|heir| heir.target != target);
+            chain.unreconciled.retain(|replica| replica.target != target);
+            chain.add_former_holder(target);
         }
     }
 

@@ -445,6 +445,50 @@ fn a_write_that_a_dead_heir_never_reported_does_not_replace_an_absentees_merged_
 }
 
 #[test]
+fn an_heir_that_was_never_compared_does_not_replace_an_absentees_merged_write() {
+    for (is_trusted, is_committed) in [(true, false), (true, true), (false, false)] {
+        let (mut cluster, [head, middle, tail]) = head_returns_first(false);
+        cluster.restart(middle);
+        cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+        cluster.set([head, middle], State::Killed);
+        let drives = cluster.nodes[head].heartbeat.targets.iter_mut();
+        drives.for_each(|drive| drive.continuity_token += u64::from(is_trusted));
+        cluster.restart(head);
+        cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [head]);
+        let heir = cluster.chain(CHAIN).unreconciled[0];
+        if is_trusted {
+            cluster.planner.admin(&Admin::Trust(vec![CHAIN]), cluster.now);
+        } else {
+            // A new manager does not know that the member was proven.
+            cluster.fail_over(true);
+        }
+        let staged = Version { chain: ChainVersion(1), sequence: 9 };
+        (cluster.nodes[tail].highest, cluster.nodes[tail].is_ahead) = (staged, true);
+        cluster.restart(tail);
+        cluster.until(seconds(15), |cluster| cluster.members(CHAIN) == [tail]);
+        cluster.nodes[head].highest = staged;
+        cluster.until(seconds(5), |cluster| cluster.takes_writes(CHAIN));
+
+        let later = Version { chain: ChainVersion(9), ..staged };
+        cluster.nodes[middle].highest = later;
+        let drive = cluster.nodes[middle].heartbeat.targets.iter_mut().find(|it| it.id == heir).unwrap();
+        drive.newest_committed = Vec::from_iter(is_committed.then_some((CHAIN, later)));
+        cluster.restart(middle);
+        cluster.until(seconds(60), |cluster| {
+            assert_eq!(cluster.chain(CHAIN).unreconciled, [], "the heir's write is merged");
+            cluster.members(CHAIN).len() == 3
+        });
+        let status = cluster.status();
+        if is_committed {
+            assert_eq!(status.rolled_back[0].preserved_on.len(), 1);
+            assert!(!cluster.nodes[middle].discarded.contains(&(heir, CHAIN)));
+        } else {
+            assert!(status.possibly_rolled_back.contains(&CHAIN));
+        }
+    }
+}
+
+#[test]
 fn servers_that_all_return_on_new_addresses_are_admitted() {
     let mut cluster = Cluster::of(3);
     for index in 0..3 {
