@@ -494,3 +494,24 @@ def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab,
     lab.catena("remount", lab.path(0)) if replacement == "remount" else lab.crash("mount-0")
     libc.ftruncate(descriptor, 0)
     expect(read_file(there, 0, 6) == b"theirs", "the truncate has erased the other host's bytes")
+
+
+@pytest.mark.parametrize(
+    "hidden",
+    [False, pytest.param(True, marks=known_issue("long-append-was-stored-out-of-order", sometimes=True))],
+)
+def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size(lab, hidden):
+    lab.up(hidden_callers=hidden)
+    record = os.urandom(4 * CHUNK + 4)
+    for number in range(5):
+        here, there = lab.paths(f"file-{number}")
+        descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_APPEND)
+        for size in (4 * CHUNK, 0):
+            os.truncate(there, size)
+            os.fstat(descriptor)
+        write_file(there, b"theirs", 0)
+        outcome = attempt(lambda it=descriptor: AsyncIo.write(it, record, 0).wait(), seconds=60)
+        found = read_file(there)
+        expect(outcome == len(record) and found == b"theirs" + record, f"{outcome!r} left {summary(found)}")
+        os.close(descriptor)
+        os.unlink(here)

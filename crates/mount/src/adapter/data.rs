@@ -304,7 +304,12 @@ impl Adapter {
         });
         // The parts of an asynchronous append are served side by side, so each waits for the one before it.
         let is_append = || found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append);
-        if expected_size.is_some_and(|size| size != offset) && is_append() {
+        // Another host's append can have made a size of a later part's offset.
+        let is_later_part = |size| {
+            size != offset
+                || (self.files.may_be_later_part(node, offset) && write.is_later_part(&self.inspections))
+        };
+        if expected_size.is_some_and(is_later_part) && is_append() {
             expected_size = self.files.await_earlier_parts(node, offset).then_some(offset);
             if expected_size.is_none() && found.is_some() {
                 return Err(Errno::IO);

@@ -79,6 +79,8 @@ pub struct KernelFile {
 pub struct LongWrites {
     /// How many are being written.
     pub in_progress: u32,
+    /// Where the latest one to be answered ended.
+    pub answered_end: Option<u64>,
     /// One may have come since the last `ftruncate`.
     pub has_come: bool,
 }

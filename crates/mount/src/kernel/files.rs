@@ -159,18 +159,23 @@ impl Files {
         self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_be_awaited_append(offset))
     }
 
-    /// Waits until the kernel's size may be `offset`, as it is once the earlier parts of an append have been answered.
-    /// Returns false if none seems to be coming.
+    pub fn may_be_later_part(&self, node: u64, offset: u64) -> bool {
+        let (table, min_bytes) = (self.table.lock(), self.device.min_part_bytes());
+        table.get(&node).is_some_and(|file| file.state().sizes.may_be_later_part(offset, min_bytes))
+    }
+
+    /// Waits until the part of an append that ends at `offset` has been answered. If none seems to be coming, returns
+    /// whether an append can begin there.
     pub fn await_earlier_parts(&self, node: u64, offset: u64) -> bool {
         /// The kernel sends the parts in order, but another thread may still be receiving an earlier one.
         const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
         const POLL_INTERVAL: Duration = Duration::from_millis(2);
         let mut busy_at = Instant::now();
-        while !self.may_have_had_size(node, offset) {
+        while self.long_writes(node, |long| long.answered_end) != Some(offset) {
             if self.long_writes(node, |long| long.in_progress > 0) {
                 busy_at = Instant::now();
             } else if busy_at.elapsed() > MAX_IDLE_TIME {
-                return false;
+                return self.may_have_had_size(node, offset);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -259,6 +264,9 @@ impl Files {
     pub fn note_write(&self, node: u64, request: u64, write: Range<u64>, is_ambiguous: bool) {
         self.change(node, |file| {
             file.written_at = Some(Instant::now());
+            if write.end - write.start >= self.device.min_part_bytes() {
+                file.long_writes.answered_end = Some(write.end);
+            }
             // A forced update waits for every write that can change the kernel's size.
             if request < file.forcing_request {
                 return;

@@ -96,6 +96,11 @@ impl Sizes {
         offset >= self.lowest.max(self.locked_size)
     }
 
+    /// Whether a write at `offset` may be a later part of an append, even if the kernel may also have had that size.
+    pub fn may_be_later_part(&self, offset: u64, min_part_bytes: u64) -> bool {
+        offset >= self.lowest + min_part_bytes
+    }
+
     pub fn at_lock(&self) -> AtLock {
         let is_unused = self.raising.is_empty() && !self.is_earlier_size(self.latest);
         AtLock { unused_size: is_unused.then_some(self.latest), falls: self.falls }
