@@ -16,6 +16,7 @@ Their [search](../races.md) decides all but about four rounds in a thousand, and
 **What remains.**
 
 - While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
+- The races open every file for writing, so an owner there seldom buffers [beside another host's descriptor](healthy-host-hears-of-another-hosts-loss.md). Meta's simulation and the fuzzers never report such a descriptor.
 - In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
 - CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
 - CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.

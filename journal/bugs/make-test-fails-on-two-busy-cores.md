@@ -19,11 +19,14 @@ Beside twelve sequential writers, a direct read of that disk took 13 ms and not 
 The hedges were reproduced with four copies of that test at a nice value of 12, beside twelve busy loops on two cores. In 20 runs it counted up to 61, with a median of about 12.
 With the fix it counted at most 10. The cost: for up to 2 s after a slow handshake, a read that the budget cannot hedge may wait 0.5 s for a frozen server, and not 0.15 s.
 
-**What remains.** No run on two busy cores has yet passed as a whole. In the latest, the machine had up to 15 runnable threads for each core, and four tests failed. None saw a wrong answer or lost data.
+**What remains.** No run on two busy cores has yet passed as a whole. In one, the machine had up to 15 runnable threads for each core, and four tests failed. None saw a wrong answer or lost data.
 
 - Two chaos tests counted calls that took 92 to 210 s as hung, and one of them did not finish its audit. In the other, the median call took 0.5 s. The 16 slowest calls of each run all went through a mapping.
   Chaos keeps all of a host's mappings in one process, so they probably queued for its memory lock, which `mmap` and page faults hold while they wait for the mount. A process for each mapping has not been tried.
 - In two tests of `crates/catena/tests/files/repair.rs`, the manager did not give its status within the 3 s that the lab allows. Why has not been traced.
+
+In the next, with less other work on those cores, every Rust test passed, but three conformance checks were still running at their limit of 600 s, beside the other lanes of `make test`.
+Alone on those cores, all the checks took 55 s, and 67 s with the previous release.
 
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.

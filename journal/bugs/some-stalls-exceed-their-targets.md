@@ -12,6 +12,7 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
   what a host has already sent. One host on a network of 160 Mbit/s delays a 400 kB append by up to 7 s, and on one of 48 Mbit/s by over 10 s.
 - **The upgrade's** 1.25 s was a page fault that waited behind another file's write-backs, whose cause [has been fixed](msync-blocks-other-files.md). With 16,000 changed pages, an upgrade now delayed another file's faults by 0.1 s,
   and by 0.6 s on drives of 20 MiB/s (one run each). The original trial has not been repeated, and the misses on a busy machine and with a million cached files have not been traced.
+  On a busy machine, hosts with mapped files have since stopped their calls for 1.1 to 1.4 s. The last drop of their pages is the suspect.
 - **The dead machine's** eviction takes 2.1 to 2.3 s. A read at the end of a shared log then waits for the appends that have queued meanwhile, which took the rest on those slow machines.
 - **The `EIO`** [was never explained](../eio-under-starvation.md), because that run kept no log.
 
