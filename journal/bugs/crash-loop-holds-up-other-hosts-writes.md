@@ -11,4 +11,5 @@ After repeated crashes the supervisor pauses for 0.5 s, so most successors serve
 **Why it is open.** No fix has been built. Meta limits this wait only for guests. It could refuse any takeover once a notice has gone unanswered for a lease, so that the session expires.
 The mount's kernel would then keep its old size while nobody serves it, which is [a wrong answer](false-end-of-file-at-the-remembered-size.md) in place of a wait.
 
-**Test.** None, because each successor must die in the few milliseconds between its takeover and its answer. One that dies sooner lets the session expire.
+**Test.** `successors_that_die_before_they_answer_hold_up_an_announcement_for_no_longer_than_a_dead_host` in `crates/meta/src/volume/tests/takeovers.rs` is expected to fail.
+It uses meta alone, on a simulated clock, because a real successor would have to die in the few milliseconds between its takeover and its answer.

@@ -12,5 +12,6 @@ The owner gives the file up in the background after such a punch, because that d
 
 **Cost.** Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
 An empty chunk still counts if the host dies in that moment, if no single punch covered it, or if the layout has 16,384 runs. Punching it again gives it back, except in the last case.
+The chunks are deleted, as by a truncate. So [a restore](../../docs/operations.md#back-up-and-restore) of an earlier backup lists the file as damaged, and that range gives `EIO`, even if it has been written again.
 
 **Test.** `test_a_punch_gives_back_the_quota_of_whole_chunks` and the next test in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.

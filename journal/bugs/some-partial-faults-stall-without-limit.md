@@ -20,7 +20,9 @@ the median link, and a path eight times as much as its ends, which is out of rea
 **Still open.** Among saturated links, one that drops under a fifth of its packets stays in use, and so does a slow one that drops none. Healthy links differ
 [by as much](../lossy-links.md#the-rule) there. Calls over such a link end, but in no stated time. The same holds if a host's links to all servers are slow.
 We tried a limit of 12% in place of a fifth. The manager's model then found the link that drops a sixth, but it also took out the healthy link of
-`a_saturated_link_keeps_its_chains_if_it_loses_a_little_more_than_its_peers_or_not_for_long`. That link loses 34% and the faulty one 33%, so no limit on the share can pass both tests. The change was not kept.
+`a_saturated_link_keeps_its_chains_if_it_loses_a_little_more_than_its_peers_or_not_for_long`. That link loses 34% and the faulty one 33%, so no limit on the share alone can pass both tests.
+The tests do not contradict each other, because the healthy link's loss breaks off after 37 s, and the faulty one must be found within 60 s. A second rule, of 12% for 45 s without a break, passed both.
+It was not kept: the 45 s came from those two tests, we have not measured whether a healthy link can differ by 12% for so long, and a link below 12% would still stay in use.
 
 **Cost.** A write that goes around a link crosses one more. The first hedges on saturated links are wasted: three hosts wrote 288 MiB over a network of 400 Mbit/s in 21.9 s, against 19.5 s (two runs each). No link was avoided or taken out in those runs.
 That the manager's two new rules find faulty links has been tested only against its model of a network.

@@ -254,3 +254,23 @@ fn a_successor_is_told_only_of_the_sizes_that_it_claims_to_follow() {
     assert!(matches!(notices[..], [Notice::SizeChanged { inode, .. }] if inode == files[0]), "{notices:?}");
     assert_eq!(announcements.map(|ticket| rig.answer(ticket).is_some()), [false, true, true]);
 }
+
+// Known issue: crash-loop-holds-up-other-hosts-writes
+#[test]
+#[should_panic(expected = "the announcement still waits")]
+fn successors_that_die_before_they_answer_hold_up_an_announcement_for_no_longer_than_a_dead_host() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 1);
+    rig.info(A, Operation::FollowSize { inode });
+    let announcement = rig.send(B, Operation::AnnounceSize { inode, end: None });
+    let mut predecessor = A;
+    // Together they live for two leases.
+    for successor in (SUCCESSOR.0..).take(20).map(ClientId) {
+        rig.take_over(successor, &[predecessor], vec![Claim { follows: true, ..open(inode, false) }]);
+        if rig.wait(announcement, LEASE_EXPIRES_AFTER / 10).is_some() {
+            return;
+        }
+        predecessor = successor;
+    }
+    panic!("the announcement still waits");
+}
