@@ -12,12 +12,12 @@ So does the short answer to read-ahead that lies further on, which lowers the si
 **Fix.** While the remembered size may be too large, the mount fails a short read that has been overtaken, and the first read of any page past the end.
 The kernel repeats read-ahead by itself, with the new version. If that read is overtaken too, `sendfile` gives `EINTR`.
 
+[Two causes that needed no second caller](sendfile-gave-zeros-with-no-second-caller.md) are fixed too.
+
 **What remains.** An overtaken read of the last page alone, if its caller is hidden or is not in `sendfile`, `splice` or `copy_file_range`. It may be a page fault, which
 would give `SIGBUS` for valid bytes, so it is answered. Nor does the mount notice when one of this host's writes to another page overtakes the read.
-The zeros also come with no second caller. A hidden caller gets zeros every time if its host has just truncated the file, or had a write refused, and the file is shorter by then.
-The previous release was right after the truncate. For any caller, several in a hundred runs of `splice` over a long file's new end go past it. The causes of these have not been traced, and no fix has been tried.
+Read-ahead of a single page past the end can also overtake the answer for the last page.
 The zeros last until the next `stat` or `open`. No message lets the mount lower the remembered size.
 
 **Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened`
-in `testing/regressions/test_stale_kernel_state.py`. Three tests there are expected to fail: `test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read`,
-`test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_truncate` and `test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened`.
+in `testing/regressions/test_stale_kernel_state.py`. `test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read` there is expected to fail.

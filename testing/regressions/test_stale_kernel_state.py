@@ -892,7 +892,6 @@ def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_sho
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
 
 
-@known_issue("sendfile-gives-zeros-past-the-end")
 def test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_truncate(lab):
     lab.up(hidden_callers=True)
     for number in range(20):
@@ -905,7 +904,28 @@ def test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_tru
         expect(len(found) == 1500, f"from 1500 bytes before the end, sendfile gives {summary(found)}")
 
 
-@known_issue("sendfile-gives-zeros-past-the-end", sometimes=True)
+def test_splice_gives_nothing_past_the_end_after_a_refused_append_and_writes_of_its_own_host(lab):
+    lab.up(hidden_callers=True)
+    zero_range = 0x10
+    for number in range(10):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"a" * 190_000)
+        theirs, ours = os.open(there, os.O_RDWR), os.open(here, os.O_RDWR)
+        mapping = Mapping(ours, 190_000, writable=False)
+        mapping.load(0, 1)
+        os.pwrite(theirs, b"a", 320_000)
+        os.ftruncate(theirs, 2000)
+        attempt(AsyncIo.write(ours, b"record", 0, os.RWF_APPEND).wait)
+        os.ftruncate(theirs, 2000)
+        checked(libc.fallocate(ours, zero_range, 220_000, 35_000))
+        mapping.load(150_000, 16_000)
+        for offset in (170_000, 255_000, 200_000):
+            os.pwrite(ours, b"b" * 40, offset)
+        os.fsync(ours)
+        found = spliced(ours, 255_040, 2000)
+        expect(found == b"", f"past the end of the file, splice gives {summary(found)}")
+
+
 def test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened(lab):
     lab.up()
     size = 5 * MIB + 290_000

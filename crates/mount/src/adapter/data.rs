@@ -226,6 +226,9 @@ impl Adapter {
             } else if length == 0 {
                 self.device.count_as_drop(node);
             }
+        } else if length == 0 && bytes.end - bytes.start > rustix::param::page_size() as u64 {
+            // The answer for the last page has been noted, but may not have reached the kernel.
+            return Err(Errno::INTR);
         }
         self.files.note_end_of_pages(node, end, length > 0 && !is_overtaken);
         Ok(())

@@ -33,6 +33,9 @@ pub struct KernelFile {
     /// The kernel may have ignored an answer that lowered `latest`.
     #[serde(skip)]
     pub may_exceed_latest: bool,
+    /// A smaller size was reported during a raise, so the kernel may yet fall below `latest`.
+    #[serde(skip)]
+    pub may_fall_below_latest: bool,
     /// The page reads that have lain past the end of the file since the kernel last learned it.
     #[serde(skip)]
     pub reads_past_end: Vec<Range<u64>>,

@@ -442,7 +442,12 @@ impl Files {
     ) -> Result<()> {
         if self.may_be_shorter_than(node, size) {
             // A reply that is still on its way may have the smaller size, for which the kernel would zero part of a page.
-            self.device.drop_attributes(node);
+            // Otherwise there must be no drop: it makes the kernel ignore a short answer to this very read.
+            self.change(node, |file| {
+                if std::mem::take(&mut file.may_fall_below_latest) || file.latest < size {
+                    self.device.drop_attributes(node);
+                }
+            });
             self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), fetch, drop)?;
         }
         Ok(())
@@ -713,6 +718,7 @@ impl Files {
             });
         }
         self.change(node, |file| {
+            file.may_fall_below_latest |= file.shrinks != before.shrinks;
             file.record_reported_size(size, fetched_after);
             file.sizes.end_raise(size);
             file.check_access(&attributes, fetched_after);
