@@ -11,6 +11,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A mount that keeps crashing holds up other hosts' writes that extend its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
+| [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
@@ -164,6 +165,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
+| [A user who starved her own thread could take all of a mount's threads](starved-caller-took-all-the-threads.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
 | [A user could keep `catena remount` from the supervisor](user-keeps-remount-from-the-supervisor.md) | security |
 | [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |

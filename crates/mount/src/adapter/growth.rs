@@ -76,7 +76,9 @@ impl Growth {
             *is_writable.entry(inode).or_default() |= options.write;
         }
         for (inode, is_writable) in is_writable {
-            if self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed) {
+            if self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed)
+                || self.files.may_have_lost_raise(inode)
+            {
                 self.catch_up(inode);
             } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
                 self.raise(inode, Client::published_attributes);

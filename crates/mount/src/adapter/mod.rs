@@ -176,9 +176,9 @@ impl Adapter {
         request.header.node = self.nodes.inode(node).0;
         self.check_permissions(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {
-            let thread = request.header.pid;
+            let header = request.header;
             let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
-            let outcome = self.files.resize(file, || self.files.force_update(file, thread, serve));
+            let outcome = self.files.resize(file, || self.files.force_update(file, header, serve));
             if self.files.take_overtaken_update(file) {
                 self.growth.catch_up(self.nodes.inode(file));
             }

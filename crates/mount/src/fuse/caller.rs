@@ -108,15 +108,18 @@ pub fn may_await_answer(thread: u32) -> bool {
     true
 }
 
+/// Whether the thread has a core, or waits for one.
+pub fn is_runnable(thread: u32) -> bool {
+    ThreadState::of(&directory(thread)) == ThreadState::Runnable
+}
+
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that waits for a core is waited for, however long that takes.
 pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
     let mut pause = AMPLE;
-    while ThreadState::of(&directory(thread)) == ThreadState::Runnable
-        && run_time(thread).is_some_and(|time| time <= first + AMPLE)
-    {
+    while is_runnable(thread) && run_time(thread).is_some_and(|time| time <= first + AMPLE) {
         std::thread::sleep(pause);
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }

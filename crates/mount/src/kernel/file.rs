@@ -57,6 +57,11 @@ pub struct KernelFile {
     /// The thread that caused the last forced update, until it is known to have applied the reply.
     pub forcing_thread: Option<u32>,
     #[serde(skip)]
+    pub forcing_user: u32,
+    /// The size was last raised while that thread still waited for a core.
+    #[serde(skip)]
+    pub may_undo_raise: bool,
+    #[serde(skip)]
     pub forced_at: Option<Instant>,
     /// The highest number of a write, whose caller had the inode lock.
     #[serde(skip)]

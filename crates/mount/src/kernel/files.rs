@@ -30,10 +30,10 @@ use super::read_buffers::ReadBuffers;
 use super::records::Records;
 use super::refusals::WriteId;
 use super::sizes::AmbiguousWrite;
-use crate::fuse::abi::{self, TransferIn};
+use crate::fuse::abi::{self, InHeader, TransferIn};
 use crate::fuse::own_calls::InodeLock;
 use crate::fuse::{
-    Device, caller, drop_usable_pages, until_blocked, with_deadline, with_extensible_deadline,
+    Device, Inspections, caller, drop_usable_pages, until_blocked, with_deadline, with_extensible_deadline,
 };
 
 /// How long another host's call waits for a request that is being served here, which may be a truncate that waits for
@@ -50,6 +50,8 @@ pub struct Files {
     table: Mutex<HashMap<u64, Box<SavedFile>>>,
     records: Records,
     update_forced: Condvar,
+    /// Bounds the threads that wait for the callers of forced updates to get a core.
+    waits_for_callers: Inspections,
     page_reads: Arc<PageReads>,
     pub read_buffers: Arc<ReadBuffers>,
 }
@@ -69,6 +71,7 @@ impl Files {
             table: Mutex::new(table),
             records: records.clone(),
             update_forced: Condvar::new(),
+            waits_for_callers: Inspections::default(),
             page_reads: Arc::default(),
             read_buffers: Arc::default(),
         })
@@ -492,13 +495,16 @@ impl Files {
             file.narrow(|file| file.is_update_overtaken |= file.is_being_forced());
             file.state().clone()
         });
-        let locked = Cell::new(None);
-        // The lock comes last, so that no write waits for meta on its account.
+        let (locked, forcing) = (Cell::new(None), before.clone().unwrap_or_default());
+        // The lock comes last, so that no write waits on its account for meta, or for another thread to get a core.
         let fetch_and_lock = || {
             let attributes = fetch()?;
             if self.may_be_shorter_than(node, attributes.size)
+                && forcing.forcing_thread.is_none_or(|it| self.await_progress(it, forcing.forcing_user))
                 && let Some(lock) = take_lock()
             {
+                // The caller of a forced update keeps the lock until it has applied the reply.
+                self.change(node, |file| file.forcing_thread = None);
                 locked.set(self.get(node).map(|file| (file.sizes.at_lock(), lock)));
             }
             Ok(attributes)
@@ -658,12 +664,13 @@ impl Files {
     }
 
     /// Serves and answers a call whose attributes the kernel applies however late they arrive.
-    pub fn force_update<T>(&self, node: u64, thread: u32, serve_and_answer: impl FnOnce() -> T) -> T {
+    pub fn force_update<T>(&self, node: u64, request: InHeader, serve_and_answer: impl FnOnce() -> T) -> T {
         self.change(node, |file| file.forced_updates_begun += 1);
         let outcome = serve_and_answer();
         self.change(node, |file| {
             file.forced_updates_answered += 1;
-            (file.forcing_thread, file.forced_at) = (Some(thread), Some(Instant::now()));
+            (file.forcing_thread, file.forcing_user) = (Some(request.pid), request.uid);
+            (file.forced_at, file.may_undo_raise) = (Some(Instant::now()), false);
         });
         self.update_forced.notify_all();
         outcome
@@ -699,15 +706,15 @@ impl Files {
         let now = self.get(node).unwrap_or_else(|| before.clone());
         let min_size = before.min_size.max(now.min_size).min(now.min_size_before_growth.unwrap_or(u64::MAX));
         if min_size < size {
-            before
+            let is_applied = before
                 .forcing_thread
-                .filter(|&forcing_thread| forcing_thread != thread)
-                .into_iter()
-                .for_each(caller::await_progress);
+                .filter(|&forcing_thread| forcing_thread != thread && now.forcing_thread.is_some())
+                .is_none_or(|forcing_thread| self.await_progress(forcing_thread, before.forcing_user));
             // That update would undo this raise, so the next answer must raise the size again.
-            let is_lasting = !now.may_be_forced_unseen();
+            let is_lasting = is_applied && !now.may_be_forced_unseen();
             raise_size(size);
             self.change(node, |file| {
+                file.may_undo_raise = !is_applied;
                 if is_lasting
                     && file.shrinks == before.shrinks
                     && file.forced_updates_begun == before.forced_updates_answered
@@ -724,6 +731,21 @@ impl Files {
             file.check_access(&attributes, fetched_after);
         });
         Ok(attributes)
+    }
+
+    /// Returns false if too many threads wait for `user`'s already. She can keep them from a core for as long as she likes.
+    fn await_progress(&self, thread: u32, user: u32) -> bool {
+        let wait = move || {
+            caller::await_progress(thread);
+            Some(())
+        };
+        !caller::is_runnable(thread) || self.waits_for_callers.run_for(user, wait).is_some()
+    }
+
+    /// Whether the caller of a forced update, which has not been waited for, may have lowered the remembered size again.
+    pub fn may_have_lost_raise(&self, inode: InodeId) -> bool {
+        let table = self.table.lock();
+        self.nodes.all(inode).iter().any(|node| table.get(node).is_some_and(|it| it.state().may_undo_raise))
     }
 
     /// Waits for the forced updates that are in progress, whose sizes may be long out of date, and returns the node's
