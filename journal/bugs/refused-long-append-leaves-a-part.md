@@ -1,6 +1,6 @@
 # A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A hidden caller appended 17 MiB with `io_submit` and `RWF_APPEND`, just after another host had written the file. The call gave `EINTR`, which says that nothing has changed.
 But the file had gained the first 16 MiB, or 16 MiB of zeros and the last part. No earlier bytes were changed. The previous release passed the test in one run.
@@ -8,8 +8,18 @@ But the file had gained the first 16 MiB, or 16 MiB of zeros and the last part. 
 **Cause.** The kernel sends the call's parts at once, and the mount [checks each alone](../ambiguous-writes.md) against the size that the file had when the call began. If the remembered size is current, the part that
 is served first passes. It changes the size, so the other part is refused. Since descriptors with `O_RDWR` [follow the size](../followed-sizes.md), this no longer needs a `stat` first.
 
-**Fix.** A later part [waits for the earlier ones](long-append-was-stored-out-of-order.md) if its caller is visible or uses `O_APPEND`. Here it looks like any write of a slice, and each of those would wait for parts that never come.
-The kernel's own truncate would remove the part, but [can erase other hosts' bytes](failed-long-write-erased-the-file.md), so it is refused. Counting a size that the call's own parts have made as expected has not been tried.
-Keep such appends to 16 MiB.
+**Fix.** A request that may be a later part [waits for the part before it](long-append-was-stored-out-of-order.md), whether or not its caller is hidden. If that part was refused, so is this one.
+If it was stored, this one goes after it, and the host [keeps the file](long-calls-are-split.md) meanwhile. If another host has written in between all the same, the call gives `EIO`, and the earlier parts stay.
+A short count is not possible: the kernel turns that of an asynchronous write into `EIO` too (`fuse_get_res_by_io`).
 
-**Test.** `test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all` in `testing/regressions/test_inspected_callers.py` is expected to fail.
+The wait needs to know what the mount's other threads are receiving. That check had taken them all for idle if `/proc` belonged to an outer PID namespace, which also let such a mount [keep a closed lock](busy-host-kept-a-closed-lock.md).
+
+**Cost.** A hidden caller's plain asynchronous write of over 16 MiB at the end of a file is treated the same way. So it can keep other hosts waiting for up to 5 s, and give `EIO` where it gave `EINTR`.
+
+**Still open.** The kernel sends a part only when it has that part's pages. If the part before it has been answered by then, nothing tells it from a new call. If another host has also written meanwhile, it gives `EINTR`, and the earlier parts stay.
+`EIO` there would also fail a hidden caller's ordinary writes of 16 MiB, which can be repeated safely. Keep such appends to 16 MiB.
+
+**Test.** In `testing/regressions/test_inspected_callers.py`: `test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all`,
+`test_a_hidden_callers_repeated_long_append_is_stored_whole_after_the_file_has_shrunk`,
+`test_a_hidden_callers_long_asynchronous_append_stays_whole_while_another_host_waits_to_append` and `test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr`.
+The last one's case with a late part is expected to fail.

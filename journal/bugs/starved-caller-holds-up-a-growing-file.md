@@ -2,8 +2,9 @@
 
 **Status:** open. **Kind:** hang. **Area:** the kernel's cache.
 
-**How it showed.** A user with no rights to a file called `chown(path, -1, -1)`, and kept that thread from getting a core. Her host had the file open for reading. Another host's write at the end of the file waited until the thread had run.
-So does a `stat` of the file on her host, and a `catena remount` there fails meanwhile. Killing her busy processes ends the wait.
+**How it showed.** A user with no rights to a file called `chown(path, -1, -1)`, and kept that thread from getting a core. Her host had the file open for reading. Another host's write at the end of the file waited until the thread had run:
+over 15 s with `SCHED_IDLE` behind 20 busy processes on one core.
+So does a `stat` of the file on her host. By the code, a `catena remount` there fails meanwhile. Killing her busy processes ends the wait.
 
 **Cause.** Linux lets anyone make that call, and takes the file's size from the answer whenever the thread next runs. The mount [must wait for that](size-raised-before-a-starved-truncate.md) before it can raise the remembered size.
 

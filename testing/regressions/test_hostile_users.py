@@ -372,6 +372,6 @@ def test_the_mount_does_not_hold_an_inode_lock_while_it_waits_for_a_starved_thre
     with starved_after(lab, lambda: os.truncate(here, 0)):
         growing = in_thread(os.pwrite, theirs, b"new", 0)
         growing.has_ended(2)
-        outcome = attempt(os.setxattr, ours, "user.name", b"value")
+        outcome = attempt(os.fsync, ours)
         expect(outcome is None, f"a call that needs the inode lock gives {outcome!r}")
     assert growing.result() == 3

@@ -9,6 +9,7 @@ import select
 import signal
 import struct
 import threading
+import time
 from ctypes import c_long
 
 import pytest
@@ -28,13 +29,14 @@ from harness import (
     libc,
     read_file,
     summary,
+    wait_until,
     write_file,
 )
 
 RWF_NOAPPEND = 0x20
 IO_URING_SETUP, IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
 IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
-MAP_32BIT = 0x40
+MAP_FIXED, MAP_32BIT = 0x10, 0x40
 
 
 def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab):
@@ -243,7 +245,6 @@ def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappen
         expect(read_file(there) == b"Xheirs" + record, f"the repeated write gives {outcome!r}")
 
 
-@known_issue("refused-long-append-leaves-a-part", sometimes=True)
 def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all(lab):
     lab.up(hidden_callers=True)
     record = b"r" * 17 * MIB
@@ -255,6 +256,43 @@ def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all
         found = read_file(path)
         expect(found == b"old" + record * (outcome == len(record)), f"{outcome!r} left {summary(found)}")
         os.unlink(path)
+
+
+@pytest.mark.parametrize(
+    "is_late", [False, pytest.param(True, marks=known_issue("refused-long-append-leaves-a-part"))]
+)
+def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, is_late):
+    lab.up(mounts=3, hidden_callers=True)
+    here, there, _ = lab.paths("log")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    theirs = os.open(there, os.O_WRONLY | os.O_APPEND)
+    record = mmap.mmap(-1, 17 * MIB)
+    record[:] = b"r" * len(record)
+    if is_late:
+        # The kernel sends the last part only when it has that part's pages, which are on a stopped mount.
+        write_file(lab.path(1, "tail"), b"r" * MIB)
+        tail = os.open(lab.path(2, "tail"), os.O_RDONLY)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(record)) + 16 * MIB
+        checked(
+            libc.mmap(ctypes.c_void_p(address), MIB, mmap.PROT_READ, mmap.MAP_SHARED | MAP_FIXED, tail, 0)
+        )
+    # The first part waits for a follower, for longer than another host's append waits for the last part.
+    os.open(lab.path(2, "log"), os.O_RDONLY)
+    lab.signal(signal.SIGSTOP, "mount-2", *["mount-0"] * (not is_late))
+    ours = in_thread(lambda: AsyncIo(AsyncIo.WRITE, descriptor, record, 0, os.RWF_APPEND).wait())
+    ours.settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    wait_until(lambda: os.fstat(theirs).st_size > 0, "the first part is stored")
+    appending = in_thread(os.write, theirs, b"theirs")
+    wait_until(lambda: os.fstat(theirs).st_size % MIB > 0, "the other host has appended")
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome, _ = ours.outcome(), appending.result()
+    found = read_file(there)
+    is_whole = outcome == len(record) and found == record[:] + b"theirs"
+    is_cut = getattr(outcome, "errno", 0) == errno.EIO and found == record[: 16 * MIB] + b"theirs"
+    expect(is_whole or is_cut, f"{outcome!r} left {summary(found)}")
+    os.pwritev(descriptor, [b"next"], 0, os.RWF_APPEND)
+    expect(read_file(there) == found + b"next", "the next append is not at the end")
 
 
 def skip_without_noappend():
@@ -496,10 +534,7 @@ def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab,
     expect(read_file(there, 0, 6) == b"theirs", "the truncate has erased the other host's bytes")
 
 
-@pytest.mark.parametrize(
-    "hidden",
-    [False, pytest.param(True, marks=known_issue("long-append-was-stored-out-of-order", sometimes=True))],
-)
+@pytest.mark.parametrize("hidden", [False, True])
 def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size(lab, hidden):
     lab.up(hidden_callers=hidden)
     record = os.urandom(4 * CHUNK + 4)
@@ -515,3 +550,44 @@ def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_
         expect(outcome == len(record) and found == b"theirs" + record, f"{outcome!r} left {summary(found)}")
         os.close(descriptor)
         os.unlink(here)
+
+
+def test_a_hidden_callers_long_asynchronous_append_stays_whole_while_another_host_waits_to_append(lab):
+    lab.up(mounts=3, hidden_callers=True)
+    here, there, follower = lab.paths("log")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    theirs, record = os.open(there, os.O_WRONLY | os.O_APPEND), b"r" * 33 * MIB
+    os.open(follower, os.O_RDONLY)
+    lab.signal(signal.SIGSTOP, "mount-0", "mount-2")
+    ours = in_thread(lambda: AsyncIo.write(descriptor, record, 0, os.RWF_APPEND).wait()).settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    wait_until(lambda: os.fstat(theirs).st_size > 0, "the first part is stored")
+    began = time.monotonic()
+    appending = in_thread(os.write, theirs, b"theirs")
+    appending.has_ended(0.5)
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome, _ = ours.outcome(), appending.result()
+    # Another host waits for only 5 s.
+    is_excused = time.monotonic() - began > 5 and getattr(outcome, "errno", 0) == errno.EIO
+    found = read_file(there)
+    expect(
+        is_excused or (outcome, found) == (len(record), record + b"theirs"),
+        f"{outcome!r} left {summary(found)}",
+    )
+
+
+def test_a_hidden_callers_repeated_long_append_is_stored_whole_after_the_file_has_shrunk(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("log")
+    write_file(here, b"a long first record")
+    descriptor, record = os.open(here, os.O_WRONLY | os.O_DIRECT), os.urandom(33 * MIB)
+    os.truncate(there, 6)
+    for _ in range(3):
+        # While the mount is stopped, the kernel queues all the parts.
+        lab.signal(signal.SIGSTOP, "mount-0")
+        appending = in_thread(lambda: AsyncIo.write(descriptor, record, 0, os.RWF_APPEND).wait()).settle()
+        lab.signal(signal.SIGCONT, "mount-0")
+        if not isinstance(outcome := appending.outcome(), InterruptedError):
+            break
+    found = read_file(there)
+    expect((outcome, found) == (len(record), b"a long" + record), f"{outcome!r} left {summary(found)}")

@@ -27,6 +27,8 @@ pub struct Gate {
     is_closed: AtomicBool,
     /// By slot.
     activities: Box<[AtomicI32]>,
+    /// By slot: the worker's number in `/proc`, which may be that of an outer PID namespace.
+    proc_ids: Box<[AtomicI32]>,
     /// How often the gate has been opened. Held while signals are sent.
     openings: Mutex<u64>,
     opened: Condvar,
@@ -45,10 +47,11 @@ impl Gate {
         if status != 0 {
             return Err(io::Error::last_os_error());
         }
-        let activities = (0..SLOT_COUNT).map(|_| AtomicI32::new(IDLE)).collect();
+        let by_slot = |value| (0..SLOT_COUNT).map(|_| AtomicI32::new(value)).collect();
         Ok(Self {
             is_closed: AtomicBool::new(false),
-            activities,
+            activities: by_slot(IDLE),
+            proc_ids: by_slot(0),
             openings: Mutex::new(0),
             opened: Condvar::new(),
         })
@@ -57,6 +60,8 @@ impl Gate {
     /// Waits until the gate is open, and runs `receive`, which a signal may interrupt. The worker is then not idle.
     pub fn receive<T>(&self, slot: &mut Slot, receive: impl FnOnce(&mut Slot) -> T) -> T {
         thread_local!(static THREAD: i32 = rustix::thread::gettid().as_raw_pid());
+        thread_local!(static PROC_ID: i32 = proc_id().unwrap_or(0));
+        self.proc_ids[slot.index].store(PROC_ID.with(|id| *id), SeqCst);
         self.enter(slot, THREAD.with(|thread| *thread));
         let received = receive(slot);
         self.activities[slot.index].store(RECEIVED, SeqCst);
@@ -76,13 +81,14 @@ impl Gate {
     /// Returns once the workers have noted every request that the kernel has handed out so far.
     pub fn await_receivers(&self) {
         // A worker that sleeps in reading the device has not been given a request.
-        let is_asleep =
-            |thread| ThreadState::of(Path::new(&format!("/proc/self/task/{thread}"))) == ThreadState::Asleep;
-        for activity in &self.activities {
+        let is_asleep = |id: &AtomicI32| {
+            ThreadState::of(Path::new(&format!("/proc/self/task/{}", id.load(SeqCst)))) == ThreadState::Asleep
+        };
+        for (activity, proc_id) in self.activities.iter().zip(&self.proc_ids) {
             loop {
                 match activity.load(SeqCst) {
                     IDLE | SERVING => break,
-                    thread @ 1.. if is_asleep(thread) && activity.load(SeqCst) == thread => break,
+                    thread @ 1.. if is_asleep(proc_id) && activity.load(SeqCst) == thread => break,
                     _ => std::thread::sleep(Duration::from_micros(100)),
                 }
             }
@@ -143,4 +149,8 @@ impl Gate {
     pub fn await_end_of(&self, attempt: u64) {
         self.opened.wait_while(&mut self.openings.lock(), |openings| *openings == attempt);
     }
+}
+
+fn proc_id() -> Option<i32> {
+    std::fs::read_link("/proc/thread-self").ok()?.file_name()?.to_str()?.parse().ok()
 }

@@ -28,6 +28,7 @@ use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode
 use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::{Device, Request};
 use crate::gate::Gate;
+use crate::kernel::write_parts::PartOutcome;
 use crate::memory::{HeldRequest, Memory};
 use crate::serving::Event;
 use crate::spin::Spin;
@@ -100,6 +101,12 @@ impl Workers {
         std::mem::forget(workers.clone());
         let asked = workers.clone();
         workers.adapter.client.on_awaited_releases(move |inode| asked.await_releases(inode));
+        let asked = workers.clone();
+        workers
+            .adapter
+            .write_parts
+            .await_receivers
+            .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
         (0..receivers).try_for_each(|_| workers.spawn(None))?;
         Ok(workers)
@@ -177,6 +184,9 @@ impl Workers {
             let request = Request::parse(&buffer[..length])?;
             let header = request.header;
             self.note_release(&request);
+            if header.opcode == opcode::WRITE {
+                self.adapter.receive_write(Request { header, arguments: request.arguments.clone() });
+            }
             self.gate.end_receiving(slot);
             self.note_request(request);
             let held = self.memory.hold(buffer, length);
@@ -298,7 +308,7 @@ impl Workers {
     /// If the request was suspended instead of answered, returns the attempt at a handover that did so.
     fn serve(&self, header: InHeader, held: HeldRequest) -> Option<u64> {
         let Some(mut call) = self.calls.begin(header) else {
-            self.device.reply(header.unique, Err(Errno::NOTCONN));
+            self.fail(header, Errno::NOTCONN);
             return None;
         };
         let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
@@ -326,9 +336,16 @@ impl Workers {
         match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
-            Err(errno) => self.device.reply(header.unique, Err(errno)),
+            Err(errno) => self.fail(header, errno),
         }
         None
+    }
+
+    fn fail(&self, header: InHeader, errno: Errno) {
+        if header.opcode == opcode::WRITE {
+            self.adapter.write_parts.answer(header.node, header.unique, PartOutcome::Failed(errno));
+        }
+        self.device.reply(header.unique, Err(errno));
     }
 
     fn stop_receiving(self: &Arc<Self>) {

@@ -3,6 +3,7 @@
 use std::cell::{Cell, LazyCell};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use catena_client::{
     AppendPart, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
@@ -16,16 +17,19 @@ use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
 use crate::fuse::caller::SystemCall;
 use crate::fuse::caller_memory::CallerMemory;
-use crate::fuse::{Arguments, caller};
+use crate::fuse::{Arguments, Request, caller};
 use crate::kernel::kept_pages::Check;
 use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::read_buffers::BufferDropped;
 use crate::kernel::refusals::WriteId;
 use crate::kernel::write_kind::Received;
+use crate::kernel::write_parts::PartOutcome;
 use crate::memory::{Memory, ReadData};
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
 const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
+/// No request is received during a handover, or while the receivers wait for memory.
+const MAX_WAIT_FOR_QUEUE: Duration = Duration::from_secs(1);
 const COPY_STEP_BYTES: u64 = 4 << 20;
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MAX_COPY_BYTES: u64 = 256 << 20;
@@ -234,6 +238,15 @@ impl Adapter {
         Ok(())
     }
 
+    /// Call for each `WRITE` as soon as it has been received. If it fails, tell [`Self::write_parts`].
+    pub fn receive_write(&self, Request { header, mut arguments }: Request) {
+        if let Some(write) = arguments.take().ok().filter(|write| !is_write_back(write)) {
+            let bytes = write.offset..write.offset.saturating_add(write.size.into());
+            let may_go_on = u64::from(write.size) >= self.device.min_part_bytes();
+            self.write_parts.receive(header.node, header.unique, bytes, may_go_on);
+        }
+    }
+
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
     pub(super) fn write(
         &self,
@@ -254,6 +267,7 @@ impl Adapter {
         let is_of_pages = is_write_back(&request);
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         let ends_with_sync = request.flags & libc::O_DSYNC != 0;
+        let stored = Cell::new(PartOutcome::Written);
         let _long_append;
         if is_of_pages {
             self.write_back(node, handle, request.offset, bytes)?;
@@ -262,6 +276,7 @@ impl Adapter {
                 let has_pages = || !self.files.nodes_with_pages(InodeId(header.node)).is_empty();
                 if !is_ambiguous.get() && bytes.len() >= MIN_EARLY_REPLY_BYTES && !has_pages() {
                     self.files.note_write(node, header.unique, range.clone(), false);
+                    self.write_parts.answer(node, header.unique, stored.get());
                     is_answered.set(true);
                     reply(written);
                 }
@@ -273,6 +288,7 @@ impl Adapter {
                 Received { header, request, bytes, may_go_on, max_pages: self.device.max_request_pages() },
                 write_options,
                 &is_ambiguous,
+                &stored,
             )?;
         }
         if is_answered.get() {
@@ -283,18 +299,20 @@ impl Adapter {
         }
         if !is_of_pages {
             self.files.note_write(node, header.unique, range, is_ambiguous.get());
+            self.write_parts.answer(node, header.unique, stored.get());
         }
         Ok(Some(written))
     }
 
-    /// Sets `is_ambiguous` if the write may be an append, and its caller could not be inspected. Returns the result of
-    /// `keep_append_whole`.
+    /// Sets `is_ambiguous` if the write may be an append, and its caller could not be inspected, and `stored` to what
+    /// its success means for the next part. Returns the result of `keep_append_whole`.
     fn write_or_refuse(
         &self,
         node: u64,
         write: Received,
         write_options: WriteOptions,
         is_ambiguous: &Cell<bool>,
+        stored: &Cell<PartOutcome>,
     ) -> Result<Option<Arc<()>>> {
         let Received { header, request, bytes, may_go_on, .. } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
@@ -305,18 +323,27 @@ impl Adapter {
             let fits_append = is_near_size && self.files.may_be_awaited_append(node, offset);
             write.write_kind(&self.inspections, caller_waits, fits_append)
         });
-        // The parts of an asynchronous append are served side by side, so each waits for the one before it.
-        let is_append = || found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append);
+        let is_past_size = expected_size.is_some_and(|size| size != offset);
+        let may_be_append = || expected_size.is_some() && *found != Some(WriteKind::Offset);
         // Another host's append can have made a size of a later part's offset.
-        let is_later_part = |size| {
-            size != offset
-                || (self.files.may_be_later_part(node, offset) && write.is_later_part(&self.inspections))
-        };
-        if expected_size.is_some_and(is_later_part) && is_append() {
-            expected_size = self.files.await_earlier_parts(node, offset).then_some(offset);
-            if expected_size.is_none() && found.is_some() {
-                return Err(Errno::IO);
+        let may_be_later = is_past_size || (is_near_size && self.files.may_be_later_part(node, offset));
+        let earlier_part = self.write_parts.await_turn(node, header.unique, may_be_later, may_be_append);
+        if let Some(PartOutcome::Failed(errno)) = earlier_part
+            && errno != AMBIGUOUS
+        {
+            return Err(errno);
+        }
+        let follows_refusal = earlier_part == Some(PartOutcome::Failed(AMBIGUOUS));
+        if is_past_size && !follows_refusal {
+            if self.files.may_have_had_size(node, offset) {
+                expected_size = Some(offset);
+            } else if found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append) {
+                // Its earlier part has failed, if it has one.
+                return Err(if found.is_some() { Errno::IO } else { Errno::OPNOTSUPP });
             }
+        }
+        if expected_size == Some(offset) {
+            stored.set(PartOutcome::WrittenAtSize);
         }
         // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be found to
         // confirm that, the write fails as on a kernel without the flag.
@@ -328,8 +355,9 @@ impl Adapter {
             if write.has_o_append() { may_go_on } else { is_full && expected_size == Some(offset) };
         let keep_append_whole = || {
             let part = AppendPart { thread: header.pid, bytes: request.size.into(), is_full };
+            let has_next_part = || write.has_o_append() || self.has_next_part(node, header);
             let call_bytes =
-                || write.append_length(&self.inspections).or((!write.has_o_append()).then_some(0));
+                || write.append_length(&self.inspections).or_else(|| (!has_next_part()).then_some(0));
             if may_be_part { self.client.keep_append_whole(handle, part, call_bytes) } else { Ok(None) }
         };
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
@@ -340,25 +368,26 @@ impl Adapter {
             Some(WriteKind::Unknown) if expected_size.is_none() => WriteKind::Offset,
             None | Some(WriteKind::Unknown) => {
                 is_ambiguous.set(true);
-                self.files.recognise_write(node, *id, expected_size == Some(offset))
+                let recognised = self.files.recognise_write(node, *id, expected_size == Some(offset));
+                if recognised != WriteKind::Append && earlier_part != Some(PartOutcome::Appended) {
+                    return recognised;
+                }
+                stored.set(PartOutcome::Appended);
+                WriteKind::Append
             }
             Some(write_kind) => write_kind,
         });
         let expected_size = if write.has_o_append() { Some(offset) } else { expected_size };
         let kernel_offset = KernelOffset { offset, expected_size, write_kind: &|| *write_kind };
-        let count = |change| {
-            if may_go_on {
-                self.files.long_writes(node, |long| {
-                    long.in_progress = long.in_progress.saturating_add_signed(change)
-                });
-            }
+        let outcome = if follows_refusal {
+            is_ambiguous.set(true);
+            Err(Errno::AGAIN)
+        } else {
+            keep_append_whole().errno().and_then(|long_append| {
+                self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno()?;
+                Ok(long_append)
+            })
         };
-        count(1);
-        let outcome = keep_append_whole().and_then(|long_append| {
-            self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).map(|()| long_append)
-        });
-        count(-1);
-        let outcome = outcome.errno();
         if is_ambiguous.get() {
             self.files.end_change();
             // With the true size in the kernel, the next append comes at another offset than a plain write.
@@ -366,10 +395,18 @@ impl Adapter {
             let true_size = self.files.getattr(node, header.pid, fetch)?.size;
             if outcome == Err(Errno::AGAIN) {
                 self.files.note_refused_write(node, header.unique, *id, range.end, true_size);
-                return Err(AMBIGUOUS);
+                // A caller that repeated such an append would store its earlier parts twice.
+                let is_cut_short = earlier_part == Some(PartOutcome::WrittenAtSize);
+                return Err(if is_cut_short { Errno::IO } else { AMBIGUOUS });
             }
         }
         outcome
+    }
+
+    fn has_next_part(&self, node: u64, header: InHeader) -> bool {
+        let deadline = Instant::now() + MAX_WAIT_FOR_QUEUE;
+        self.await_queue(InodeId(header.node), || Instant::now() < deadline);
+        self.write_parts.has_next_part(node, header.unique)
     }
 
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {

@@ -55,6 +55,7 @@ use crate::kernel::read_buffers::ReplyPermit;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
 use crate::kernel::windows::ReadAheadWindows;
+use crate::kernel::write_parts::WriteParts;
 use crate::memory::{Memory, ReadData};
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
@@ -81,6 +82,7 @@ pub struct Adapter {
     kept_pages: KeptPages,
     splices: Splices,
     retrievals: Retrievals,
+    pub write_parts: WriteParts,
     lock_waiters: AtomicUsize,
     records: Records,
     growth: Arc<Growth>,
@@ -143,6 +145,7 @@ impl Adapter {
             kept_pages: KeptPages::default(),
             splices: Splices::default(),
             retrievals: Retrievals::default(),
+            write_parts: WriteParts::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };

@@ -85,10 +85,6 @@ pub struct KernelFile {
 /// The requests that are long enough for the kernel to have split their call after them.
 #[derive(Clone, Default)]
 pub struct LongWrites {
-    /// How many are being written.
-    pub in_progress: u32,
-    /// Where the latest one to be answered ended.
-    pub answered_end: Option<u64>,
     /// One may have come since the last `ftruncate`.
     pub has_come: bool,
 }

@@ -23,7 +23,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::file::{KernelFile, LongWrites, SavedFile};
+use super::file::{KernelFile, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
 use super::read_buffers::ReadBuffers;
@@ -167,24 +167,6 @@ impl Files {
         table.get(&node).is_some_and(|file| file.state().sizes.may_be_later_part(offset, min_bytes))
     }
 
-    /// Waits until the part of an append that ends at `offset` has been answered. If none seems to be coming, returns
-    /// whether an append can begin there.
-    pub fn await_earlier_parts(&self, node: u64, offset: u64) -> bool {
-        /// The kernel sends the parts in order, but another thread may still be receiving an earlier one.
-        const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
-        const POLL_INTERVAL: Duration = Duration::from_millis(2);
-        let mut busy_at = Instant::now();
-        while self.long_writes(node, |long| long.answered_end) != Some(offset) {
-            if self.long_writes(node, |long| long.in_progress > 0) {
-                busy_at = Instant::now();
-            } else if busy_at.elapsed() > MAX_IDLE_TIME {
-                return self.may_have_had_size(node, offset);
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        true
-    }
-
     pub fn note_failed_write(&self, node: u64, bytes: u64) {
         self.table.lock().entry(node).and_modify(|file| {
             file.narrow(|file| file.long_writes.has_come |= bytes >= self.device.min_part_bytes());
@@ -194,11 +176,6 @@ impl Files {
 
     pub fn take_failed_part(&self, node: u64) -> bool {
         self.table.lock().get_mut(&node).is_some_and(|file| file.take_failed_part())
-    }
-
-    pub fn long_writes<T: Default>(&self, node: u64, change: impl FnOnce(&mut LongWrites) -> T) -> T {
-        let mut table = self.table.lock();
-        table.get_mut(&node).map(|file| file.narrow(|file| change(&mut file.long_writes))).unwrap_or_default()
     }
 
     /// For a write whose caller could not be inspected: see [`super::refusals::Refusals::take`].
@@ -267,9 +244,6 @@ impl Files {
     pub fn note_write(&self, node: u64, request: u64, write: Range<u64>, is_ambiguous: bool) {
         self.change(node, |file| {
             file.written_at = Some(Instant::now());
-            if write.end - write.start >= self.device.min_part_bytes() {
-                file.long_writes.answered_end = Some(write.end);
-            }
             // A forced update waits for every write that can change the kernel's size.
             if request < file.forcing_request {
                 return;

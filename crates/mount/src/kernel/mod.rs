@@ -23,3 +23,4 @@ pub(crate) mod sizes;
 mod tests;
 pub(crate) mod windows;
 pub(crate) mod write_kind;
+pub(crate) mod write_parts;

@@ -125,23 +125,6 @@ impl Received<'_> {
         })
     }
 
-    /// Whether this request is found to be a part of an asynchronous append, and not its first.
-    pub fn is_later_part(self, inspections: &Inspections) -> bool {
-        let (header, without_bytes) = (self.header, self.without_bytes());
-        if caller::is_in_other_namespace(header.pid) {
-            return false;
-        }
-        let bytes = self.bytes.to_vec();
-        let first_match = move || {
-            let (call, memory) = (caller::system_call(header.pid)?, CallerMemory::new(header.pid));
-            let this = Received { bytes: &bytes, ..without_bytes };
-            let mut writes = this.queue(&memory, call);
-            writes.retain(|write| this.is_append(write) && memory.is_to(write, header.node));
-            writes.iter().filter_map(|write| this.start_in(&memory, write)).min()
-        };
-        inspections.run(header, first_match).is_some_and(|start| start > 0)
-    }
-
     pub fn has_o_append(self) -> bool {
         self.request.flags & libc::O_APPEND != 0
     }
@@ -196,17 +179,11 @@ impl Received<'_> {
 
     /// Whether this request is all of `write`, or one of the parts into which the kernel splits it.
     fn is_part_of(self, memory: &CallerMemory, write: &CallerWrite) -> bool {
-        self.start_in(memory, write).is_some()
-    }
-
-    /// Where the first part of `write` that equals this request starts.
-    fn start_in(self, memory: &CallerMemory, write: &CallerWrite) -> Option<u64> {
         let sample = &self.bytes[..self.bytes.len().min(SAMPLE_BYTES)];
-        let part = memory.requests(write, self.max_pages).into_iter().find(|part| {
+        memory.requests(write, self.max_pages).into_iter().any(|part| {
             part.end - part.start == self.bytes.len() as u64
                 && [sample, self.bytes].into_iter().all(|bytes| memory.holds(write, part.start, bytes))
-        });
-        part.map(|part| part.start)
+        })
     }
 
     /// The thread is in a synchronous write. Unless `caller_waits`, this request may still be an asynchronous one that it
