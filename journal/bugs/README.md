@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A mount that keeps crashing holds up other hosts' writes that extend its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
+| [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 

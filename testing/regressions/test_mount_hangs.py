@@ -20,6 +20,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     wait_until,
     write_file,
@@ -197,3 +198,18 @@ def test_a_remount_refuses_credentials_on_the_mount(lab):
     credentials = shutil.copy(lab.flag("mount-0", "--credentials"), lab.path(0))
     remount = lab.catena("remount", lab.path(0), "--", f"--credentials={credentials}", check=False)
     expect(remount.status != 0 and "on the mount itself" in remount.stderr, f"the remount gives {remount}")
+
+
+@known_issue("killed-mount-keeps-its-connection", sometimes=True)
+def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"x" * 100)
+    mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, writable=False)
+    # The page stays locked while it is read, and the new end of the file is in it.
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    loading = in_process(mapping.load, 0, 1).settle(1)
+    in_thread(os.truncate, there, 200).has_ended(3)
+    os.killpg(os.getpgid(lab.pid("mount-0")), signal.SIGKILL)
+    expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
+    expect(attempt(os.stat, here) is not HUNG, "a new call hangs on the dead mount")
