@@ -35,23 +35,20 @@ Refusing every read that overlaps a drop would fail unrelated programs.
 The mount cannot prevent such a drop. In `mm/truncate.c`, `folio_unmap_invalidate` unmaps the page, has it written back (`folio_launder`) and removes it, and never looks at its references.
 In `fs/fuse/file.c`, `fuse_file_mmap` runs `invalidate_inode_pages2(file->f_mapping);` at every `mmap` of a file with `FOPEN_DIRECT_IO`, with no request.
 
-**Such a loss now usually fails the next sync.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
-So during each write-back a thread of the mount opens the file, and splices those pages into a pipe. At each sync or close, a page that has been dropped and differs
-from its write-back counts as dropped writes. The code is `mount/src/kernel/kept_pages.rs`.
+**Reporting the loss was built, and withdrawn.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
+In c9f6bd8a a thread of the mount opened the file through the mount point during each write-back, and spliced those pages into a pipe. A page that had been dropped, and differed
+from its write-back, failed the next sync with `EIO`. The bytes were not put back: nothing says when they arrived, so they could have replaced a later write.
 
-The bytes are not put back. Nothing says when they arrived, and another host may since have written that range, even with the bytes that it had before, which no comparison shows.
-Receiving the write-back itself with `splice` was ruled out: each pipe would have to hold a request of 16 MiB, and a crash between the pipe and the request slot would leave a caller waiting for ever.
+That gave no false `EIO` and no hang in tests with truncates, punches, copies, crashes and handovers. But the kernel treats the mount's open like anyone else's:
 
-That costs five more requests for a write-back, which `inotify` shows as an open and a read, for up to a twentieth of the time. It keeps up to 32 MiB of pages, which each sync or close hashes.
-On an overloaded machine, 100 writes beside another host's constant stores took 23-30 s in their slow runs, against 22-24 s.
-The loss is still silent:
+- It broke a write lease (`F_SETLEASE`) on the file. So a program's own `msync` sent it `SIGIO`, which killed it unless it had a handler.
+  Only an `O_PATH` open spares a lease, and that cannot splice. FUSE is not told of leases, and `/proc/locks` omits those of hidden callers.
+- Writes beside another host's constant stores took up to a fifth longer.
 
-- to loads and reads before that sync, and to a `rename` with no sync or close before it;
-- before Linux 6.16, without root, or if the mount point is covered;
-- if this host has punched a hole in the file since opening it for writing, because the kernel then changes pages by itself;
-- if the splices have used up their time, which takes 0.1 s of modified pages or 0.5 s of unchanged ones;
-- if the read ends only after another 32 MiB of write-backs or 60 s, or the serving process is replaced before the sync.
+Every mapping paid for that, and the loss was still silent to loads before the sync, in a punched file, and beyond 32 MiB of write-backs.
+Receiving the write-back itself with `splice` needs no open, and is left to try. Each pipe would have to hold a request of 16 MiB, and a crash between the pipe and the request slot must not leave a caller waiting for ever.
 
 **Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.
-`test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence` shows the failed sync. Its two neighbours, for a load and for a punched file, are expected to fail, and sometimes the hidden caller's case of
+`test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop` is expected to fail, and sometimes the hidden caller's case of
 `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.
+`test_a_write_back_breaks_no_file_lease` fails with c9f6bd8a.

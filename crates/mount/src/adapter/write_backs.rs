@@ -1,7 +1,5 @@
 //! The kernel's write-backs of mapped pages.
 
-use std::time::Duration;
-
 use catena_client::{Handle, InodeId};
 use rustix::io::Result;
 
@@ -10,28 +8,20 @@ use crate::fuse::abi::InHeader;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{caller, is_linux_at_least};
 use crate::kernel::baselines;
-use crate::kernel::kept_pages::{Check, PIPE_BYTES};
 use crate::kernel::pinned_pages::Unchanged;
 
 /// From this version on, a page stays in the cache until its write-back has been answered.
 const KEEPS_PAGES_IN_WRITE_BACK: (u32, u32) = (6, 16);
-/// How long splices may go on without a pause. An unchanged page is far more likely to be pinned, and so comes first.
-const BURST: Duration = Duration::from_millis(100);
-const BURST_IF_UNCHANGED: Duration = Duration::from_millis(500);
 
 impl Adapter {
     /// Writes the bytes that mappings have changed in `pages`, and no others.
     pub(super) fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
         let inode = self.nodes.inode(node);
         self.files.read_buffers.note_write_back();
-        self.kept_pages.note_write_back(inode, node, offset..offset.saturating_add(pages.len() as u64));
         let known = self.baselines.of(inode, node, offset, pages.len());
         let unchanged = baselines::find_unchanged(&known, pages, &self.pinned_pages.read_ends());
         let filled = self.hold_for_reads(inode, node, offset, pages, unchanged);
         let pages = filled.as_deref().unwrap_or(pages);
-        if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-            self.keep_pages(inode, node, offset, pages, unchanged);
-        }
         let stored = pages.to_vec();
         let merge =
             move |present: &mut [u8], has_rivals| baselines::merge(&known, &stored, present, has_rivals);
@@ -72,23 +62,6 @@ impl Adapter {
             self.files.drop_pages_from(node, offset + pages.len() as u64);
         }
         Some(filled)
-    }
-
-    fn keep_pages(&self, inode: InodeId, node: u64, offset: u64, pages: &[u8], unchanged: Unchanged) {
-        let burst = if unchanged.is_any { BURST_IF_UNCHANGED } else { BURST };
-        for (piece, offset) in pages.chunks(PIPE_BYTES).zip((offset..).step_by(PIPE_BYTES)) {
-            let Some(pipe) = self.splice_pages(node, offset, piece.len(), burst) else { return };
-            self.kept_pages.keep(inode, node, offset, piece, pipe);
-            self.check_kept_pages(Check::Surplus);
-        }
-    }
-
-    /// Bytes that a read has put into a dropped page count as dropped writes.
-    pub(super) fn check_kept_pages(&self, check: Check) {
-        let is_absent = |node, offset| {
-            self.retrievals.is_absent(&self.device, node, offset, |answer| self.splices.wait(answer))
-        };
-        self.kept_pages.check(check, is_absent, |inode| self.client.record_lost_stores(inode));
     }
 
     fn may_fill_unseen(&self, read: InHeader, inode: InodeId) -> bool {
