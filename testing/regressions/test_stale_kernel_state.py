@@ -271,6 +271,28 @@ def test_a_mount_can_be_upgraded_while_it_opens_files_that_another_host_extends(
         thread.result()
 
 
+def test_an_upgrade_waits_for_a_slow_raise_of_the_remembered_size(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    ours, theirs, is_answered = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY), threading.Event()
+    truncating = in_thread(lambda: (os.truncate(here, 0), is_answered.set(), threading.Event().wait()))
+    assert is_answered.wait(60)
+    # The raise waits for this thread, which seems to have no core on which to apply the truncate's answer.
+    status, shown = Path(f"/proc/{truncating.pid}/status"), lab.scratch / "status"
+    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
+    lab.run("mount", "--bind", shown, status)
+    growing = in_thread(os.pwrite, theirs, b"new", 0)
+    assert eventually(lambda: os.fstat(theirs).st_size == 3, 60)
+    assert not growing.has_ended(1)
+    remount = in_thread(lambda: lab.catena("remount", lab.path(0), check=False))
+    eventually(lambda: remount.has_ended() or "size delays the handover" in lab.log("mount-0"), 60)
+    lab.run("umount", "--lazy", status)
+    expect(remount.result().status == 0, remount.result().stderr)
+    assert growing.result() == 3
+    expect(read_asynchronously(ours, 0, 4) == b"new", "a read stops at the old size")
+
+
 @pytest.mark.parametrize("fault", ["crash", "remount", "failover"])
 def test_reading_reaches_new_bytes_after_a_fault(lab, fault):
     lab.up()

@@ -15,6 +15,7 @@ use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
 use catena_types::{Buffer, Moment};
 use catena_wire::Credentials;
+use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
@@ -177,19 +178,23 @@ impl Server {
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
         let flush_time = began.elapsed();
-        let stopped_at = self.quiesce()?;
+        let (stopped_at, _no_raises) = self.quiesce()?;
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
         tracing::info!(?flush_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
 
-    /// Returns the time at which new calls began to wait.
-    fn quiesce(&self) -> Result<Instant> {
+    /// Returns the time at which new calls began to wait. No remembered size is raised until the guard is dropped.
+    fn quiesce(&self) -> Result<(Instant, RwLockWriteGuard<'_, ()>)> {
         let began = Instant::now();
         loop {
             let limit = MAX_QUIESCE_STALL.min(MIN_QUIESCE_STALL + began.elapsed() / 5);
             if let Some(stopped_at) = self.workers.quiesce(limit) {
-                return Ok(stopped_at);
+                if let Some(no_raises) = self.workers.adapter.stop_raises(stopped_at + MAX_QUIESCE_STALL) {
+                    return Ok((stopped_at, no_raises));
+                }
+                self.workers.resume();
+                tracing::info!("the raise of a remembered size delays the handover");
             }
             if began.elapsed() > QUIESCE_TIMEOUT {
                 bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`");

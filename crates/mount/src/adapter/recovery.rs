@@ -13,9 +13,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use catena_client::{Client, Handle, InodeId};
 use parking_lot::{Mutex, RwLockWriteGuard};
 
@@ -29,13 +28,11 @@ use crate::kernel::records::Saved;
 /// steps, so that a pause of this whole process counts as one step only.
 const SETTLING_STEPS: u32 = 50;
 const SETTLING_STEP: Duration = Duration::from_millis(100);
-const MAX_RAISE_WAIT: Duration = Duration::from_secs(2);
 
 /// The records that are true only while no request is served. Dropping this before the table is closed removes them,
 /// and the adapter may then serve again.
-pub struct HandedOver<'adapter> {
+pub struct HandedOver {
     _records: Vec<Saved>,
-    _raising: RwLockWriteGuard<'adapter, ()>,
 }
 
 impl Adapter {
@@ -49,16 +46,19 @@ impl Adapter {
         self.growth.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
     }
 
-    /// Saves the state that a crash would lose. No request may be in progress.
-    pub fn hand_over(&self) -> anyhow::Result<HandedOver<'_>> {
-        let _raising =
-            self.growth.raising.try_write_for(MAX_RAISE_WAIT).context("a file's size is being fetched")?;
+    /// Waits until no remembered size is being raised. None is raised then, until the guard is dropped.
+    pub fn stop_raises(&self, deadline: Instant) -> Option<RwLockWriteGuard<'_, ()>> {
+        self.growth.raising.try_write_until(deadline)
+    }
+
+    /// Saves the state that a crash would lose. No request may be in progress, and no [raise](Self::stop_raises).
+    pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
         self.records.check_complete()?;
         self.files.hand_over();
         let mut records = self.baselines.hand_over()?;
         records.extend(self.approvals.hand_over(&self.records)?);
         records.extend(self.windows.hand_over()?);
-        Ok(HandedOver { _records: records, _raising })
+        Ok(HandedOver { _records: records })
     }
 
     /// Call after [`Self::hand_over`], before any lease goes back.
