@@ -69,6 +69,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
+| [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |
 | [A log that was appended to in bursts outgrew its message, and could not be read](log-outgrew-its-message.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |

@@ -1071,3 +1071,50 @@ def test_renames_over_a_file_that_another_host_is_linking_succeed(lab, caller):
         call.result(200)
     errors = [outcome for outcome in outcomes if outcome is not None]
     expect(not errors, f"{len(errors)} renames fail: {errors[:1]}")
+
+
+@pytest.mark.parametrize("hidden", [False, True])
+def test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter(lab, hidden):
+    lab.up(hidden_callers=hidden)
+    size, core, step = 10 * PAGE, {random.choice(list(os.sched_getaffinity(0)))}, mmap.mmap(-1, 1)
+
+    def spin(seconds):
+        os.sched_setaffinity(0, core)
+        end = time.thread_time() + seconds
+        while time.thread_time() < end:
+            pass
+
+    def spin_and_stat(descriptor, may_start):
+        os.read(may_start, 1)
+        # Having used more than its share, it waits long for the core on which to apply the reply.
+        spin(0.002)
+        step[0] = 1
+        os.fstat(descriptor)
+        step[0] = 2
+        threading.Event().wait()
+
+    in_process(spin, 20)
+    for number in range(10):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"a" * size)
+        ours, theirs = os.open(here, os.O_RDWR), os.open(there, os.O_RDWR)
+        mapping = Mapping(ours, size)
+        os.ftruncate(theirs, 100)
+        step[0], deadline = 0, time.monotonic() + 2
+        may_start, start = os.pipe()
+        asking = in_process(spin_and_stat, ours, may_start)
+        os.sched_setscheduler(asking.pid, os.SCHED_IDLE, os.sched_param(0))
+        os.write(start, b"1")
+        # On a busy machine this may miss the moment, and then the round shows nothing.
+        while not step[0] and time.monotonic() < deadline:
+            time.sleep(0.001)
+        time.sleep(0.01)
+        os.pwrite(theirs, b"b" * size, 0)
+        os.fsync(theirs)
+        mapping.store(3000, b"store")
+        os.sched_setscheduler(asking.pid, os.SCHED_OTHER, os.sched_param(0))
+        assert eventually(lambda: step[0] == 2)
+        mapping.sync()
+        found = os.pread(theirs, size, 0)
+        expect(found == b"b" * 3000 + b"store" + b"b" * (size - 3005), f"the file holds {summary(found)}")
+        asking.kill()

@@ -473,6 +473,10 @@ impl Files {
         // The lock comes last, so that no write waits on its account for meta, or for another thread to get a core.
         let fetch_and_lock = || {
             let attributes = fetch()?;
+            // A raise that changes nothing does not make the kernel ignore a smaller size that is still on its way.
+            if self.get(node).is_some_and(|file| file.may_exceed_latest && file.min_size < attributes.size) {
+                self.device.drop_attributes(node);
+            }
             if self.may_be_shorter_than(node, attributes.size)
                 && forcing.forcing_thread.is_none_or(|it| self.await_progress(it, forcing.forcing_user))
                 && let Some(lock) = take_lock()
