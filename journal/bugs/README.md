@@ -8,6 +8,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
+| [A create on a host that is frozen past its lease can take effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A mount that keeps crashing holds up other hosts' writes that extend its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |

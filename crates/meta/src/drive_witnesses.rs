@@ -101,8 +101,9 @@ impl<'a> DriveWitnesses<'a> {
     fn awaited(&self, status: &Status, may_be_unnoticed: bool) -> usize {
         let drives = status.unproven.iter().flat_map(|chain| &chain.waiting_for);
         let names = BTreeSet::from_iter(drives.map(|drives| &drives.server));
+        // A server has left its chains a moment before the status lists them as unproven. They are unavailable meanwhile.
         let is_undecided = |server: &ServerStatus| {
-            (!server.up || !status.unavailable.is_empty()) && server.targets.iter().any(|it| it.chains > 0)
+            !status.unavailable.is_empty() || !server.up && server.targets.iter().any(|it| it.chains > 0)
         };
         let silent = status.servers.iter().filter(|server| !self.heard.contains(&server.address));
         silent.filter(|it| names.contains(&it.name) || may_be_unnoticed && is_undecided(it)).count()
