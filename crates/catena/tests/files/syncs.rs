@@ -90,7 +90,11 @@ fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported
         file.sync();
     }
     [&resumed, &emptied].iter().for_each(|file| file.write(6, b" and lost"));
-    write_slice(&writer, &other, "slice", &pattern(1, 3 * MIB));
+    // On a busy machine the writer may get no range lease, and then its write is durable at once.
+    let (slices, bytes) = (["slice-0", "slice-1", "slice-2", "slice-3"], pattern(1, 3 * MIB));
+    for name in slices {
+        write_slice(&writer, &other, name, &bytes);
+    }
     let emptied_inode = emptied.inode;
     drop((writer, synced, resumed, emptied));
 
@@ -98,10 +102,17 @@ fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported
     assert_eq!(load(&other, "resumed"), b"synced");
     cluster.kill(Kind::Meta.node(0)).unwrap();
     cluster.start(Kind::Meta.node(0)).unwrap();
-    for name in ["resumed", "slice"] {
+    let reports_a_loss = |name: &str| {
         let calls = [rename, link, sync, sync, link, rename].map(|call| errno(call(&other, name)));
+        if name != "resumed" && calls[0].is_none() {
+            assert_same(load(&other, &format!("{name}.done")).get(CHUNK..).unwrap_or_default(), &bytes);
+            return false;
+        }
         assert_eq!(calls, [EIO, EIO, EIO, None, None, None], "{name}");
-    }
+        true
+    };
+    assert!(reports_a_loss("resumed"));
+    assert!(slices.map(reports_a_loss).contains(&true), "no slice was buffered");
     other.setattr(emptied_inode, None, AttributeChanges { size: Some(0), ..Default::default() }).unwrap();
     for name in ["synced", "emptied"] {
         assert_eq!([sync, rename].map(|call| errno(call(&other, name))), [None, None], "{name}");

@@ -23,7 +23,7 @@ use super::{Reader, check_same_user};
 use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
 
 /// A call fails once this many new connections have broken before answering it.
-const MAX_BROKEN_CONNECTIONS: u32 = 5;
+const MAX_BROKEN_CONNECTIONS: u32 = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
