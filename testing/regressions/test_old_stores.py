@@ -15,6 +15,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -169,6 +170,19 @@ def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_w
     wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
     start(lab, *others)
     expect_refusal_before_serving(lab)
+
+
+@known_issue("new-manager-ends-metas-wait-for-witnesses", sometimes=True)
+def test_meta_keeps_waiting_for_witnesses_when_the_manager_changes(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
+    first, _ = make_one_server_no_witness(lab)
+    before = {meta: len(lab.log(meta)) for meta in METAS}
+    start(lab, *ETCD, *LEADERS, first)
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    lab.kill(*MANAGERS)
+    start(lab, *MANAGERS)
+    has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), 15)
+    expect(not has_stood_by, "meta stops waiting")
 
 
 def test_meta_waits_for_two_late_servers_of_many_before_their_chains_are_found_unproven(lab):
