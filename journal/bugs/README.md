@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [A create on a host that is frozen past its lease can take effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [A mount that keeps crashing holds up other hosts' writes that extend its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
@@ -184,6 +183,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
 | [One corrupt block and a rejoin blocked a chunk for ever](corrupt-block-and-rejoin-blocked-a-chunk.md) | hang or crash |
 | [If the recovery table had ever been full, the next crash ended the mount](crash-after-a-full-recovery-table-ends-the-mount.md) | hang or crash |
+| [A mount that kept crashing held up other hosts' writes that extended its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
 | [A host that died in a large append blocked another host's writes without limit](dead-appender-blocked-writes.md) | hang or crash |
 | [A dead serving process kept the metrics port](dead-process-keeps-the-metrics-port.md) | hang or crash |
 | [`drain --wait` never returns for a server with a failed drive](drain-waits-for-a-failed-drive.md) | hang or crash |

@@ -172,7 +172,7 @@ impl Volume {
     /// Whether the guest is late in saying that it has raised a file's size.
     fn is_late_to_raise(&self, client: ClientId) -> bool {
         let mut notices = self.sessions.get(&client).into_iter().flat_map(|it| it.size_notices.values());
-        notices.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
+        notices.any(|notice| self.ticked - notice.sent >= GUEST_TIMEOUT)
     }
 
     fn is_late_to_claim(&self, client: ClientId) -> bool {

@@ -13,11 +13,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ClientId, InodeId};
+use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Notice, Serial};
 
 use super::journal::Gate;
 use super::leases::Right;
+use super::sessions::LEASE_EXPIRES_AFTER;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
 
@@ -43,6 +44,15 @@ struct Follower {
     since: Serial,
     /// Its kernel has at least this size, or gets it before the `open` that made it a follower returns.
     size: u64,
+}
+
+/// A [`Notice::SizeChanged`] that a client has yet to answer.
+#[derive(Clone, Copy, Debug)]
+pub struct SizeNotice {
+    /// When the client, or the first of its predecessors, was told.
+    pub sent: Moment,
+    /// When a successor first took it over.
+    inherited: Option<Moment>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -146,15 +156,15 @@ impl Volume {
             let skipped = (std::mem::take(&mut followers.announcers).len() == 1).then_some(client);
             followers.round = Round { serial, size, skipped };
             let told = followers.clients.keys().copied().filter(|&it| Some(it) != skipped);
-            Vec::from_iter(told).into_iter().for_each(|it| self.tell_of_size(inode, it, serial));
+            let notice = SizeNotice { sent: self.now.moment, inherited: None };
+            Vec::from_iter(told).into_iter().for_each(|it| self.tell_of_size(inode, it, serial, notice));
         }
         Err(AttemptError::Wait(inode))
     }
 
-    fn tell_of_size(&mut self, inode: InodeId, follower: ClientId, serial: Serial) {
-        let now = self.now.moment;
+    fn tell_of_size(&mut self, inode: InodeId, follower: ClientId, serial: Serial, notice: SizeNotice) {
         self.followers.entry(inode).or_default().awaited.insert(follower);
-        self.session(follower).size_notices.insert(inode, now);
+        self.session(follower).size_notices.insert(inode, notice);
         self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial });
     }
 
@@ -219,22 +229,23 @@ impl Volume {
     }
 
     /// The successor has the same kernel, so it counts as a follower unless its claims say otherwise.
+    ///
+    /// Successors that keep dying have one lease between them in which to answer a notice. After that their host is waited
+    /// for no longer than if it had died.
     pub(super) fn move_following(&mut self, inode: InodeId, predecessor: ClientId, successor: ClientId) {
-        let Some(followers) = self.followers.get(&inode).filter(|it| it.clients.contains_key(&predecessor))
-        else {
+        if !self.followers.get(&inode).is_some_and(|it| it.clients.contains_key(&predecessor)) {
+            return;
+        }
+        self.add_follower_with_size(inode, successor, 0);
+        let Some(&SizeNotice { sent, inherited }) = self.session(predecessor).size_notices.get(&inode) else {
             return;
         };
-        let is_awaited = followers.awaited.contains(&predecessor);
-        self.add_follower_with_size(inode, successor, 0);
-        if is_awaited {
-            let told_at =
-                [predecessor, successor].map(|it| self.session(it).size_notices.get(&inode).copied());
-            let serial = self.next_serial();
-            self.tell_of_size(inode, successor, serial);
+        let inherited = inherited.unwrap_or(self.now.moment);
+        if self.now.moment - inherited < LEASE_EXPIRES_AFTER {
             // A guest must not gain time by succeeding itself.
-            self.session(successor)
-                .size_notices
-                .extend(told_at.into_iter().flatten().min().map(|it| (inode, it)));
+            let sent = self.session(successor).size_notices.get(&inode).map_or(sent, |it| it.sent.min(sent));
+            let serial = self.next_serial();
+            self.tell_of_size(inode, successor, serial, SizeNotice { sent, inherited: Some(inherited) });
         }
     }
 }

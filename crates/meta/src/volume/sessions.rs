@@ -24,6 +24,7 @@ use catena_wire::meta::{
 use super::access::GUEST_TIMEOUT;
 use super::appends::LostAppend;
 use super::capacity::SessionCounts;
+use super::followers::SizeNotice;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::takeovers::ReplacedClients;
@@ -81,8 +82,7 @@ pub struct Session {
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
     /// The serial of each [`Notice::QueryLocks`] that the client has yet to answer.
     pub lock_queries: BTreeMap<InodeId, Serial>,
-    /// When each [`Notice::SizeChanged`] that the client has yet to answer was sent.
-    pub size_notices: BTreeMap<InodeId, Moment>,
+    pub size_notices: BTreeMap<InodeId, SizeNotice>,
     /// The client will not retry any call with a lower sequence number.
     pub oldest_in_flight: u64,
     /// For a guest: when each inode's names lease (`true`) or mode (`false`) was recalled. An answered recall

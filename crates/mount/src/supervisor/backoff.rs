@@ -1,7 +1,8 @@
 //! How long to wait before restarting a serving process, and when to give up.
 //!
-//! Calls wait during the pause, so it is short. Giving up ends every job on the host, so it is reserved for a process
-//! that fails by itself again and again. One that is killed, as by the OOM killer, is always restarted.
+//! Calls wait during the pause, on other hosts too. So it only keeps two starts apart, and the time for which the last
+//! process lived counts towards it. Giving up ends every job on the host, so it is reserved for a process that fails by
+//! itself again and again. One that is killed, as by the OOM killer, is always restarted.
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ const MAX_FAILURES: u32 = 60;
 #[derive(Default)]
 pub struct Backoff {
     serving_since: Option<Instant>,
+    started: Option<Instant>,
     was_killed: bool,
     failures: u32,
     pause: Duration,
@@ -36,8 +38,8 @@ impl Backoff {
             *self = Self::default();
         }
         self.failures += u32::from(!std::mem::take(&mut self.was_killed));
-        let pause = self.pause;
-        self.pause = (pause * 2).clamp(MIN_PAUSE, MAX_PAUSE);
+        let pause = self.pause.saturating_sub(self.started.map_or(Duration::ZERO, |started| now - started));
+        (self.pause, self.started) = ((self.pause * 2).clamp(MIN_PAUSE, MAX_PAUSE), Some(now + pause));
         (self.failures <= MAX_FAILURES).then_some(pause)
     }
 }
@@ -57,5 +59,16 @@ mod tests {
         assert_eq!(backoff.next_pause(now), None);
         backoff.note_serving(now);
         assert_eq!(backoff.next_pause(now + HEALTHY_AFTER), Some(Duration::ZERO));
+    }
+
+    #[test]
+    fn a_process_that_is_killed_now_and_then_is_restarted_at_once() {
+        let (mut backoff, began) = (Backoff::default(), Instant::now());
+        for death in 0..20 {
+            let now = began + (MAX_PAUSE + MIN_PAUSE) * death;
+            backoff.note_ending(true);
+            assert_eq!(backoff.next_pause(now), Some(Duration::ZERO));
+            backoff.note_serving(now);
+        }
     }
 }

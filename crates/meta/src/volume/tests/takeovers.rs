@@ -255,9 +255,7 @@ fn a_successor_is_told_only_of_the_sizes_that_it_claims_to_follow() {
     assert_eq!(announcements.map(|ticket| rig.answer(ticket).is_some()), [false, true, true]);
 }
 
-// Known issue: crash-loop-holds-up-other-hosts-writes
 #[test]
-#[should_panic(expected = "the announcement still waits")]
 fn successors_that_die_before_they_answer_hold_up_an_announcement_for_no_longer_than_a_dead_host() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 1);
