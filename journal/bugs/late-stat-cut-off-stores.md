@@ -10,6 +10,10 @@ But the kernel still had the old length, so the raise changed nothing, and the f
 
 **Fix.** If the mount has reported a smaller size than the kernel may have, it drops the file's attributes before it raises the size for another host. That makes the kernel ignore the reply.
 
+Two more orders of events were found by reading. The mount's own thread could stall after it had fetched the smaller size, so that the announcement found nothing to do. It now drops the attributes before
+such a reply. And a second `stat` could see the growth before its announcement, which hid the first reply. The mount now remembers the least size that may be on its way.
+
 **Cost.** The kernel also ignores any other reply that is on its way then, as after any raise that changes the size.
 
-**Test.** `test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter` in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter` in `testing/regressions/test_stale_kernel_state.py`, and
+`the_kernel_ignores_a_smaller_size_that_was_fetched_before_the_file_grew_back` and the test after it in `crates/mount/src/kernel/tests.rs`.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_client::{Attributes, Client, Handle, InodeId};
 use parking_lot::RwLock;
@@ -91,7 +91,9 @@ impl Growth {
         if self.files.nodes_to_raise(inode, u64::MAX).is_empty() || self.client.is_immutable(inode) {
             return;
         }
+        let fetched_after = Instant::now();
         let Ok(found) = getattr(&self.client, inode) else { return };
+        self.files.void_smaller_sizes(inode, found.size, fetched_after);
         for node in self.files.nodes_to_raise(inode, found.size) {
             let _raising = self.raising.read();
             let fetch = || getattr(&self.client, inode).errno();

@@ -36,6 +36,12 @@ pub struct KernelFile {
     /// A smaller size was reported during a raise, so the kernel may yet fall below `latest`.
     #[serde(skip)]
     pub may_fall_below_latest: bool,
+    /// The least size in the replies that may yet lower the kernel's. A caller applies a reply whenever it next runs.
+    #[serde(skip)]
+    pub lowered_to: Option<u64>,
+    /// A size that was fetched for another host's sake, and when.
+    #[serde(skip)]
+    pub followed_size: Option<(u64, Instant)>,
     /// The page reads that have lain past the end of the file since the kernel last learned it.
     #[serde(skip)]
     pub reads_past_end: Vec<Range<u64>>,
@@ -148,10 +154,29 @@ impl KernelFile {
     pub fn set_latest(&mut self, size: u64) {
         self.may_exceed_latest |= size < self.latest;
         self.latest = size;
+        if self.may_exceed_latest {
+            self.lowered_to = Some(self.lowered_to.map_or(size, |earlier| earlier.min(size)));
+        }
+        self.lower_min_size(size);
+    }
+
+    fn lower_min_size(&mut self, size: u64) {
         if size < self.min_size {
             self.min_size = size;
             self.shrinks += 1;
         }
+    }
+
+    /// Records the size that another host has given the file. Returns whether a smaller one may be on its way to the kernel.
+    pub fn record_followed_size(&mut self, size: u64, fetched_after: Instant) -> bool {
+        let concurrent = self.followed_size.filter(|&(_, fetched_by)| fetched_after <= fetched_by);
+        self.followed_size = Some((concurrent.map_or(size, |(other, _)| other.max(size)), Instant::now()));
+        self.lowered_to.take_if(|lowered| *lowered < size).inspect(|&it| self.lower_min_size(it)).is_some()
+    }
+
+    /// Whether another host may have extended the file since `size` was fetched, and been told that the kernel knows.
+    pub fn is_outgrown(&self, size: u64, fetched_after: Instant) -> bool {
+        self.followed_size.is_some_and(|(followed, fetched_by)| fetched_after <= fetched_by && size < followed)
     }
 
     /// For a kernel whose state is either `self` or the more recent `other`.
@@ -199,7 +224,7 @@ impl SavedFile {
                 state.sizes.abandon_raises();
                 // The time of the last write is not saved.
                 state.written_at = Some(now);
-                state.may_exceed_latest = true;
+                (state.may_exceed_latest, state.lowered_to) = (true, Some(state.min_size));
                 state.long_writes.has_come = true;
                 (node, Box::new(Self { state, resizing: None, saved, failed_write: None }))
             })?;

@@ -112,8 +112,16 @@ impl Files {
         let is_safe_for = |node| files.get(&node).is_some_and(|file| file.state().is_safe_for(user));
         let node = self.nodes.select_node(inode, dentry, verified, is_safe_for);
         let file = files.entry(node).or_insert_with(|| SavedFile::new(KernelFile::new(attributes)));
-        file.change(node, &self.records, |file| file.record_reported_size(attributes.size, fetched_after));
+        file.change(node, &self.records, |file| self.report_size(node, file, attributes.size, fetched_after));
         node
+    }
+
+    /// Call before `size` is sent in a reply for which the kernel holds no inode lock.
+    fn report_size(&self, node: u64, file: &mut KernelFile, size: u64, fetched_after: Instant) {
+        if file.is_outgrown(size, fetched_after) {
+            self.device.drop_attributes(node);
+        }
+        file.record_reported_size(size, fetched_after);
     }
 
     /// Moves the name of `node` to an older node that has the file's pages, and returns the older node. The `open` must
@@ -235,7 +243,7 @@ impl Files {
             file.forcing_request = request;
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
-            (file.min_size_before_growth, file.may_exceed_latest) = (None, false);
+            (file.min_size_before_growth, file.may_exceed_latest, file.lowered_to) = (None, false, None);
             file.access = Access::certain(attributes);
         });
     }
@@ -448,6 +456,18 @@ impl Files {
         self.fetch_and_raise(node, 0, before, fetch, raise).map(drop)
     }
 
+    /// Call before the size is raised for another host, even if the kernel has it already. A raise that changes nothing
+    /// does not make the kernel ignore a smaller size in an earlier reply, or in one that is still being prepared.
+    pub fn void_smaller_sizes(&self, inode: InodeId, size: u64, fetched_after: Instant) {
+        let mut table = self.table.lock();
+        for node in self.nodes.all(inode) {
+            let record = |file: &mut KernelFile| file.record_followed_size(size, fetched_after);
+            if table.get_mut(&node).is_some_and(|file| file.narrow(record)) {
+                self.device.drop_attributes(node);
+            }
+        }
+    }
+
     /// Raises the size while another host may be waiting. If a forced update is slow, its older size can undo this, and
     /// [`Self::take_overtaken_update`] says so afterwards. `take_lock` tries to get the kernel's inode lock.
     pub fn raise_for_other_host(
@@ -473,10 +493,6 @@ impl Files {
         // The lock comes last, so that no write waits on its account for meta, or for another thread to get a core.
         let fetch_and_lock = || {
             let attributes = fetch()?;
-            // A raise that changes nothing does not make the kernel ignore a smaller size that is still on its way.
-            if self.get(node).is_some_and(|file| file.may_exceed_latest && file.min_size < attributes.size) {
-                self.device.drop_attributes(node);
-            }
             if self.may_be_shorter_than(node, attributes.size)
                 && forcing.forcing_thread.is_none_or(|it| self.await_progress(it, forcing.forcing_user))
                 && let Some(lock) = take_lock()
@@ -704,7 +720,7 @@ impl Files {
         }
         self.change(node, |file| {
             file.may_fall_below_latest |= file.shrinks != before.shrinks;
-            file.record_reported_size(size, fetched_after);
+            self.report_size(node, file, size, fetched_after);
             file.sizes.end_raise(size);
             file.check_access(&attributes, fetched_after);
         });

@@ -22,6 +22,7 @@ const USER: u32 = 1000;
 struct Process {
     memory: OwnedFd,
     table: RecoveryTable,
+    device: Arc<Device>,
     nodes: Arc<Nodes>,
     files: Files,
     baselines: Arc<Baselines>,
@@ -39,9 +40,10 @@ impl Process {
 
     fn with_table(memory: OwnedFd, table: RecoveryTable) -> Self {
         let records = Records::open(&table).unwrap();
-        let files = Files::restore(Arc::new(Device::null().unwrap()), &records).unwrap();
+        let device = Arc::new(Device::null().unwrap());
+        let files = Files::restore(device.clone(), &records).unwrap();
         let baselines = Arc::new(Baselines::restore(1 << 20, &records, |_| ()).unwrap());
-        Self { memory, table, nodes: files.nodes(), files, baselines }
+        Self { memory, table, device, nodes: files.nodes(), files, baselines }
     }
 
     /// Returns the successor.
@@ -300,4 +302,37 @@ fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
     files.check_write(node, 12, &(0..1));
     files.getattr(node, hidden, || Ok(file(100))).unwrap();
     assert!(!files.may_be_shorter_than(node, 100));
+}
+
+#[test]
+fn the_kernel_ignores_a_smaller_size_that_was_fetched_before_the_file_grew_back() {
+    let process = Process::first();
+    let (files, node) = (&process.files, process.look_up("a", &file(1000)));
+    let has_dropped = process.device.watch_drops(node);
+    let stalled_fetch = || {
+        files.void_smaller_sizes(FILE, 1000, Instant::now());
+        assert!(files.nodes_to_raise(FILE, 1000).is_empty() && !has_dropped());
+        Ok(file(10))
+    };
+    files.getattr(node, 1, stalled_fetch).unwrap();
+    assert!(has_dropped());
+
+    // A later truncate is believed.
+    let has_dropped = process.device.watch_drops(node);
+    std::thread::sleep(std::time::Duration::from_millis(1));
+    files.getattr(node, 1, || Ok(file(10))).unwrap();
+    assert!(!has_dropped());
+}
+
+#[test]
+fn so_it_does_if_a_second_stat_has_seen_the_growth_before_its_announcement() {
+    let process = Process::first();
+    let (files, node) = (&process.files, process.look_up("a", &file(1000)));
+    for size in [10, 1000] {
+        files.getattr(node, 1, || Ok(file(size))).unwrap();
+    }
+    let has_dropped = process.device.watch_drops(node);
+    files.void_smaller_sizes(FILE, 1000, Instant::now());
+    assert!(has_dropped());
+    assert_eq!(files.nodes_to_raise(FILE, 1000), [node]);
 }
