@@ -1,5 +1,6 @@
 """Calls that hang inside one mount, although the cluster could serve them."""
 
+import contextlib
 import fcntl
 import mmap
 import os
@@ -7,6 +8,7 @@ import shutil
 import signal
 import socket
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -200,8 +202,8 @@ def test_a_remount_refuses_credentials_on_the_mount(lab):
     expect(remount.status != 0 and "on the mount itself" in remount.stderr, f"the remount gives {remount}")
 
 
-@known_issue("killed-mount-keeps-its-connection", sometimes=True)
-def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
+def kill_during_a_raise(lab, with_guard):
+    """Kills the processes of a mount that waits in the kernel. Returns a page fault that waits for it."""
     lab.up()
     here, there = lab.paths("file")
     write_file(there, b"x" * 100)
@@ -210,6 +212,36 @@ def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
     lab.signal(signal.SIGSTOP, *lab.servers())
     loading = in_process(mapping.load, 0, 1).settle(1)
     in_thread(os.truncate, there, 200).has_ended(3)
+    if with_guard:
+        os.kill(wait_until(lambda: guard_of(lab.path(0)), "the mount has a guard"), signal.SIGKILL)
     os.killpg(os.getpgid(lab.pid("mount-0")), signal.SIGKILL)
+    return loading
+
+
+def guard_of(mount_point):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "comm").read_bytes() == b"fuse-guard\n":
+                if bytes(mount_point) in (process / "cmdline").read_bytes().split(b"\0"):
+                    return int(process.name)
+
+
+def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
+    loading = kill_during_a_raise(lab, with_guard=False)
     expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
-    expect(attempt(os.stat, here) is not HUNG, "a new call hangs on the dead mount")
+    expect(attempt(os.stat, lab.path(0, "file")) is not HUNG, "a new call hangs on the dead mount")
+    wait_until(lambda: not guard_of(lab.path(0)), "the guard has ended")
+
+
+def test_a_new_mount_ends_the_calls_of_one_that_was_killed_with_its_guard(lab):
+    loading = kill_during_a_raise(lab, with_guard=True)
+    cluster = ["--managers", lab.flag("mount-1", "--managers"), "--credentials", lab.credentials("client")]
+    lab.spawn(lab.binary, "mount", *cluster, "--cache-mib=64", lab.path(0))
+    expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
+    expect(eventually(lambda: attempt(os.listdir, lab.path(0)) == ["file"]), "the new mount does not serve")
+
+
+@known_issue("killed-mount-keeps-its-connection", sometimes=True)
+def test_calls_end_when_a_mount_is_killed_with_its_guard(lab):
+    loading = kill_during_a_raise(lab, with_guard=True)
+    expect(loading.outcome(10) is not HUNG, "the page fault outlives the mount")

@@ -32,6 +32,7 @@ mod workers;
 use std::path::PathBuf;
 
 pub use crate::fuse::{FILE_SYSTEM_TYPES, check_device, wanted_pages};
+use crate::supervisor::guard::{self, GUARD_VARIABLE};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 use crate::supervisor::succession::STAGE_VARIABLE;
 pub use crate::supervisor::{Remount, RunningMount};
@@ -85,6 +86,9 @@ pub struct Config {
 ///
 /// This runs the calling program again, with the same arguments, and that process must call this function too.
 pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyhow::Result<()> {
+    if let Ok(connection) = std::env::var(GUARD_VARIABLE) {
+        return guard::run(&connection);
+    }
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),
         Err(_) if std::env::var_os(STAGE_VARIABLE).is_some() => supervisor::succeed(|| on_ready(true)),

@@ -39,6 +39,15 @@ impl DeviceNumber {
         self.0 != 0
     }
 
+    /// `None` unless Catena is mounted there. Sends no request to the mount.
+    pub fn of_mount_on(path: &Path) -> Option<Self> {
+        let Self(major, minor) = Self::at(path).ok()?;
+        let (mounts, numbers) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("{major}:{minor}"));
+        let has_type = |line: &str| FILE_SYSTEM_TYPES.iter().any(|kind| line.contains(&format!(" - {kind} ")));
+        let is_it = |line: &str| line.split(' ').nth(2) == Some(&numbers) && has_type(line);
+        String::from_utf8_lossy(&mounts).lines().any(is_it).then_some(Self(major, minor))
+    }
+
     /// Sends no request to the mount.
     fn at(path: &Path) -> std::io::Result<Self> {
         let root = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;

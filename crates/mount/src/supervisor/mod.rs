@@ -8,6 +8,7 @@
 
 mod backoff;
 mod control;
+pub mod guard;
 mod process;
 pub mod protocol;
 pub mod succession;
@@ -31,6 +32,7 @@ use signal_hook::iterator::Signals;
 use self::backoff::Backoff;
 use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
+use self::guard::Connection;
 use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::{Descriptors, Standby, Succession};
@@ -57,6 +59,11 @@ pub fn run(
     settings: &str,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
+    if let Some(dead) = DeviceNumber::of_mount_on(path)
+        && Connection::of(dead).abort_if_abandoned()?
+    {
+        tracing::info!("ended the calls that waited for the dead mount on {}", path.display());
+    }
     let mount_point = MountPoint::prepare(path, syncfs)?;
     let mut supervisor =
         Supervisor::new(pid_file, settings.into(), RecoveryTable::create_file()?, slots::create_file()?)?;
@@ -65,6 +72,9 @@ pub fn run(
     supervisor.resume(&mut process, || Ok(()))?;
     let mount = Mount::new(mount_point, options)?;
     supervisor.serve(&mut process, &mount)?;
+    if let Err(error) = Connection::of(mount.device_number).start_guard(settings) {
+        tracing::warn!("calls may hang if this mount is killed, as its guard cannot be started: {error}");
+    }
     tracing::info!("mounted on {}", path.display());
     on_ready();
     run_until_unmounted(supervisor, process, mount)

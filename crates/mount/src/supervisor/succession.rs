@@ -108,7 +108,8 @@ impl Succession {
     }
 
     fn command(&self, stage: &str, channel: OwnedFd) -> Command {
-        let mut command = this_program(stage);
+        let mut command = this_program();
+        command.env(STAGE_VARIABLE, stage);
         command.stdin(channel).env_remove(ROLE_VARIABLE).env(SETTINGS_VARIABLE, &self.settings);
         command.envs(self.mount.notify_socket.iter().map(|socket| (NOTIFY_VARIABLE, socket)));
         command
@@ -118,7 +119,7 @@ impl Succession {
     pub fn receive() -> Result<Option<(Self, Descriptors, impl FnOnce() -> Process)>> {
         let stage = std::env::var(STAGE_VARIABLE)?;
         if stage == STARTER {
-            return Ok(this_program(SUPERVISOR).spawn().map(|_| None)?);
+            return Ok(this_program().env(STAGE_VARIABLE, SUPERVISOR).spawn().map(|_| None)?);
         }
         // The kernel has named this process after the link from which it was started.
         rustix::thread::set_name(c"catena")?;
@@ -190,8 +191,8 @@ fn lock(slots: &OwnedFd) -> bool {
     !matches!(outcome, Err(Errno::AGAIN | Errno::ACCESS)) && seek(slots, SeekFrom::Current(1)).is_ok()
 }
 
-fn this_program(stage: &str) -> Command {
+pub fn this_program() -> Command {
     let (mut command, mut arguments) = (Command::new("/proc/self/exe"), std::env::args_os());
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(STAGE_VARIABLE, stage);
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
     command
 }
