@@ -9,7 +9,7 @@ It gave up after about a second, raised the size, and relied on it. A caller tha
 
 **Fix.** The mount waits for as long as the caller waits for a core. It [cannot do so for a hidden caller](hidden-caller-races-with-a-refusal-or-a-truncate.md).
 
-**Cost.** While such a caller has no core, `stat` of the grown file on its host waits, and so does the other host's growing write. [Any user can cause that](starved-caller-holds-up-a-growing-file.md) by starving her own thread,
+**Cost.** While such a caller has no core, `stat` of the grown file on its host waits, and so does the other host's growing write. [A user who may write the file can cause that](starved-caller-holds-up-a-growing-file.md) by starving her own thread,
 so [the number of such waits is limited](starved-caller-took-all-the-threads.md).
 
 **Test.** `test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core` in `testing/regressions/test_stale_kernel_state.py`. It makes `/proc` show a caller that waits for a core, and checks that the raise waits.

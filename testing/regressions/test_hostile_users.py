@@ -350,7 +350,6 @@ def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(la
     wait_until(lambda: sizes == [3] * 400, "all the calls have the size")
 
 
-@known_issue("starved-caller-holds-up-a-growing-file")
 def test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -359,6 +358,35 @@ def test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers(lab):
     writer = os.open(there, os.O_WRONLY)
     os.open(here, os.O_RDONLY)
     with starved_after(lab, lambda: os.chown(here, -1, -1)):
+        outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
+    expect(outcome == 3, f"another host's write gives {outcome!r}")
+
+
+def test_nor_can_she_if_her_host_opens_the_file_later(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    os.chmod(there, 0o600)
+    writer = os.open(there, os.O_WRONLY)
+    assert in_process(os.chown, here, -1, -1, user=USER).outcome() is None
+    with starved_after(lab, lambda: os.chown(here, -1, -1)):
+        opening = in_thread(os.open, here, os.O_RDONLY)
+        opening.has_ended(1)
+        outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
+    expect(outcome == 3, f"another host's write gives {outcome!r}")
+    copied = os.sendfile(os.pipe()[1], opening.result(), 0, 100)
+    expect(copied == 6, f"sendfile gives {copied} bytes")
+
+
+@known_issue("starved-caller-holds-up-a-growing-file")
+def test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    os.chmod(here, 0o666)
+    writer = os.open(there, os.O_WRONLY)
+    os.open(here, os.O_RDONLY)
+    with starved_after(lab, lambda: os.utime(here)):
         outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
     expect(outcome == 3, f"another host's write gives {outcome!r}")
 

@@ -71,6 +71,7 @@ impl Adapter {
                 .errno()
                 .inspect_err(|_| drop(self.client.release(handle)))?;
         }
+        self.files.await_strangers(inode);
         let mut open = opened(handle);
         if self.client.is_immutable(inode) {
             open.open_flags =

@@ -5,7 +5,7 @@
 //! mount repeats the check, with the groups and capabilities that `/proc` shows. Meta then makes the change only if the
 //! owners are still the same.
 
-use catena_client::{AttributeChanges, Attributes, InodeId, NewTime, Owners, Ownership};
+use catena_client::{AttributeChanges, Attributes, InodeId, NewTime, Owners, Ownership, SetIdRule};
 use rustix::io::{Errno, Result};
 use rustix::thread::CapabilitySet;
 
@@ -30,6 +30,7 @@ impl Adapter {
         loop {
             let present = self.client.ownership(inode).errno()?;
             let owners = Owners { uid: present.uid, gid: present.gid };
+            self.check_empty_change(node, header, present, changes)?;
             let mut changes = AttributeChanges { if_owned_by: Some(owners), ..changes };
             if !self.nodes.has_owners(node, owners) {
                 changes = check(header.uid, caller::rights(header, owners), present, changes)?;
@@ -39,6 +40,28 @@ impl Adapter {
                 outcome => return outcome.errno(),
             }
         }
+    }
+
+    /// Linux lets anyone call `chown(path, -1, -1)`. The caller gives the kernel the size in the answer whenever she next
+    /// runs, so other hosts' growing writes would wait for her. A user who may not write the file is therefore refused
+    /// while this host has it open. The kernel makes the same request for a writer of a file with set-ID bits.
+    fn check_empty_change(
+        &self,
+        node: u64,
+        header: InHeader,
+        present: Ownership,
+        changes: AttributeChanges,
+    ) -> Result<()> {
+        let is_by_stranger = AttributeChanges { clear_set_id: None, ..changes }
+            == AttributeChanges::default()
+            && SetIdRule::Write.apply(present.kind, present.permissions).is_none()
+            && !caller::is_in_other_namespace(header.pid)
+            && !self.may_write(node, header);
+        // In this order, so that an `open` at this moment either is seen, or waits.
+        if is_by_stranger && self.files.note_stranger(node) && self.client.is_open(InodeId(header.node)) {
+            return Err(Errno::PERM);
+        }
+        Ok(())
     }
 }
 

@@ -43,7 +43,8 @@ impl DeviceNumber {
     pub fn of_mount_on(path: &Path) -> Option<Self> {
         let Self(major, minor) = Self::at(path).ok()?;
         let (mounts, numbers) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("{major}:{minor}"));
-        let has_type = |line: &str| FILE_SYSTEM_TYPES.iter().any(|kind| line.contains(&format!(" - {kind} ")));
+        let has_type =
+            |line: &str| FILE_SYSTEM_TYPES.iter().any(|kind| line.contains(&format!(" - {kind} ")));
         let is_it = |line: &str| line.split(' ').nth(2) == Some(&numbers) && has_type(line);
         String::from_utf8_lossy(&mounts).lines().any(is_it).then_some(Self(major, minor))
     }

@@ -64,6 +64,9 @@ pub struct KernelFile {
     pub forcing_thread: Option<u32>,
     #[serde(skip)]
     pub forcing_user: u32,
+    /// A user who may not write the file has asked for a forced update, and no `open` has waited for her since.
+    #[serde(skip)]
+    pub is_forced_by_stranger: bool,
     /// The size was last raised while that thread still waited for a core.
     #[serde(skip)]
     pub may_undo_raise: bool,
@@ -176,7 +179,8 @@ impl KernelFile {
 
     /// Whether another host may have extended the file since `size` was fetched, and been told that the kernel knows.
     pub fn is_outgrown(&self, size: u64, fetched_after: Instant) -> bool {
-        self.followed_size.is_some_and(|(followed, fetched_by)| fetched_after <= fetched_by && size < followed)
+        self.followed_size
+            .is_some_and(|(followed, fetched_by)| fetched_after <= fetched_by && size < followed)
     }
 
     /// For a kernel whose state is either `self` or the more recent `other`.

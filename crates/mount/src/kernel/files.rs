@@ -658,16 +658,49 @@ impl Files {
     }
 
     /// Serves and answers a call whose attributes the kernel applies however late they arrive.
-    pub fn force_update<T>(&self, node: u64, request: InHeader, serve_and_answer: impl FnOnce() -> T) -> T {
+    pub fn force_update<T>(
+        &self,
+        node: u64,
+        request: InHeader,
+        serve_and_answer: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         self.change(node, |file| file.forced_updates_begun += 1);
         let outcome = serve_and_answer();
         self.change(node, |file| {
             file.forced_updates_answered += 1;
-            (file.forcing_thread, file.forcing_user) = (Some(request.pid), request.uid);
-            (file.forced_at, file.may_undo_raise) = (Some(Instant::now()), false);
+            file.forced_at = Some(Instant::now());
+            // An error carries no size.
+            if outcome.is_ok() {
+                (file.forcing_thread, file.forcing_user) = (Some(request.pid), request.uid);
+                file.may_undo_raise = false;
+            }
         });
         self.update_forced.notify_all();
         outcome
+    }
+
+    /// Call during a forced update whose caller may not write the file. Returns false if the node is no regular file.
+    pub fn note_stranger(&self, node: u64) -> bool {
+        self.table
+            .lock()
+            .get_mut(&node)
+            .map(|it| it.narrow(|file| file.is_forced_by_stranger = true))
+            .is_some()
+    }
+
+    /// Call once the file is open, and before it is followed. Other hosts then never wait for such a caller.
+    pub fn await_strangers(&self, inode: InodeId) {
+        for node in self.nodes.all(inode) {
+            if self.table.lock().get(&node).is_some_and(|file| file.state().is_forced_by_stranger)
+                && let Some(before) = self.after_forced_update(node, Duration::MAX)
+                && before.forcing_thread.is_none_or(|it| self.await_progress(it, before.forcing_user))
+            {
+                self.change(node, |file| {
+                    file.is_forced_by_stranger = false;
+                    file.forcing_thread.take_if(|_| file.forced_at == before.forced_at);
+                });
+            }
+        }
     }
 
     /// Fetches the attributes for `thread`'s `GETATTR`, and raises the kernel's size to theirs.

@@ -293,9 +293,12 @@ fn a_million_files_are_looked_up_and_restored() {
 fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
     let process = Process::first();
     let (files, node, hidden) = (&process.files, process.look_up("a", &file(50)), 0);
-    files.force_update(node, InHeader { pid: hidden, ..InHeader::default() }, || {
-        files.note_forced_update(node, 10, &file(0))
-    });
+    files
+        .force_update(node, InHeader { pid: hidden, ..InHeader::default() }, || {
+            files.note_forced_update(node, 10, &file(0));
+            Ok(())
+        })
+        .unwrap();
     let forced_at = Instant::now();
     files.getattr(node, hidden, || Ok(file(100))).unwrap();
     assert!(files.may_be_shorter_than(node, 100) || forced_at.elapsed().as_millis() > 500);

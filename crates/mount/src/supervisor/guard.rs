@@ -122,7 +122,8 @@ impl Connection {
 
     fn is_in(self, fdinfo: &Path) -> bool {
         let text = fs::read_to_string(fdinfo).unwrap_or_default();
-        text.lines().any(|line| line.strip_prefix("fuse_connection:").map(str::trim) == Some(&self.0.to_string()))
+        text.lines()
+            .any(|line| line.strip_prefix("fuse_connection:").map(str::trim) == Some(&self.0.to_string()))
     }
 }
 
