@@ -83,6 +83,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
 | [A descriptor's `fsync` succeeded over writes that were dropped while it was open](open-descriptor-missed-a-loss.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |
+| [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
@@ -178,6 +179,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The process aborted when it could not start a thread](abort-when-no-thread-starts.md) | hang or crash |
 | [Another cluster's manager took the store's term](another-clusters-manager-took-the-term.md) | hang or crash |
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |
+| [A host that kept writing a file starved another host's rename of it](busy-writer-starved-a-rename.md) | hang |
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
@@ -268,6 +270,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
+| [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |

@@ -543,7 +543,7 @@ impl Volume {
     }
 
     /// Whether any of the client's appends may have returned without being written, as far as the tree tells.
-    fn may_have_early_appends(&self, inode: InodeId, client: ClientId) -> bool {
+    pub(super) fn may_have_early_appends(&self, inode: InodeId, client: ClientId) -> bool {
         if self.tree.format_level.allows(Feature::StoredSyncStates) {
             self.tree.early_appends.get(&(inode, client)).is_some_and(|&last| last > Serial(0))
         } else {

@@ -145,6 +145,10 @@ impl Volume {
         if (mode || forget) && hold.mode_granted <= serial {
             self.take_mode(inode, client, abandon);
         } else if abandon && hold.mode.epoch().is_some() {
+            // A grant has overtaken the release. The owner's next one will not say that it has dropped its writes.
+            if mode && matches!(hold.mode, LeaseMode::Owned(_)) {
+                self.record_dropped(inode, self.unsynced_of(inode, client));
+            }
             self.suspect(inode);
         }
         if forget && hold.described.max(hold.mode_granted) <= serial {

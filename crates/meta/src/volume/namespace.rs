@@ -276,8 +276,8 @@ impl Volume {
             MAX_LINKS => return Err(Error::TooManyLinks.into()),
             _ => self.check_may_add_records()?,
         }
-        self.sync_to_publish(waiter, inode)?;
         self.recall_for(&[parent], &[inode])?;
+        self.sync_to_publish(waiter, inode)?;
         self.set_entry((parent, name), Some((inode, kind)));
         let wall = self.now.wall;
         self.update(inode, |record| (record.links, record.changed) = (links + 1, wall));
@@ -369,12 +369,12 @@ impl Volume {
             (_, None) if to.1.len() > from.1.len() => self.check_may_add_records()?,
             _ => {}
         }
+        let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
+        self.recall_for(&[from.0, to.0], &inodes)?;
         self.sync_to_publish(waiter, moved.0)?;
         if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
             self.sync_to_publish(waiter, other)?;
         }
-        let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
-        self.recall_for(&[from.0, to.0], &inodes)?;
 
         self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
         self.set_entry(to, Some(moved));

@@ -38,7 +38,9 @@ impl Volume {
         }
         let owner = self.leases.owner(inode);
         if owner != Some(waiter.client) {
-            if owner.is_some_and(|owner| self.may_have_unsynced_writes(inode, owner)) {
+            // An ownership that began after the call arrived has none of those writes.
+            let is_older = || self.tree.write_epochs[&inode].epoch.0 <= waiter.arrived.0;
+            if owner.is_some_and(|owner| is_older() && self.may_have_unsynced_writes(inode, owner)) {
                 self.recall(inode, &[Right::Owned], None)?;
             }
             self.decide_proposal(inode)?;
@@ -47,7 +49,8 @@ impl Volume {
         Ok(self.sync_state(inode))
     }
 
-    /// For a rename or a link, by which programs publish a finished file.
+    /// For a rename or a link, by which programs publish a finished file. Call it after the call's other recalls, whose
+    /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
         match self.sync(waiter, inode)?.dropped {
             // An older client could never clear the error.

@@ -128,10 +128,15 @@ impl Volume {
 
     /// Whether [`Self::quiesce_members`] would drop unsynced writes of a session that has expired, and may yet return.
     pub(super) fn has_member_with_expired_writes(&self) -> bool {
-        let mut expired = self.tree.writers.iter().filter(|&&(_, writer)| self.tree.is_expired(writer));
-        expired.any(|&(inode, writer)| {
-            self.is_behind_barrier(inode) && self.may_have_unsynced_writes(inode, writer)
-        })
+        let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
+            self.tree.is_expired(client) && self.is_behind_barrier(inode)
+        };
+        let mut writers = self.tree.writers.iter().filter(is_at_risk);
+        let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
+        writers.any(|&(inode, client)| self.may_have_unsynced_writes(inode, client))
+            || appenders.any(|&(inode, client)| {
+                self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
+            })
     }
 
     /// For the call that has the barrier, in the attempt that ends the call.

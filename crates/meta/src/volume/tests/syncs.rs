@@ -289,3 +289,111 @@ fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know(
         assert!(has_dropped_writes(&mut rig, inode), "{store_is_up}");
     }
 }
+
+/// The file is granted again to an owner that has not heard of the refusal yet, which makes the release look out of date.
+#[test]
+fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
+    let mut rig = rig_that_stores_sync_states();
+    let info = rig.make_owned(A, "checkpoint");
+    let (inode, epoch) = (info.inode, mode(&info).epoch().unwrap());
+    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    rig.info(A, acquire(inode, Want::Write));
+    let release = Release {
+        inode,
+        serial: info.serial,
+        names: false,
+        mode: true,
+        forget: false,
+        abandon: true,
+        follows: false,
+        writer_report: 0,
+    };
+    rig.release(A, release);
+    assert!(has_dropped_writes(&mut rig, inode));
+}
+
+/// Whether B's call ends within ten seconds, while A keeps writing the `files` and C keeps using the root directory. A needs
+/// 200 ms to give a lease back and asks for the next at once. C needs 75 ms.
+fn ends_beside_a_busy_writer(rig: &mut Rig, call: Operation, files: &[InodeId], in_slices: bool) -> bool {
+    [A, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Manual);
+    let (mut unanswered, mut asking, mut ticket) = (Vec::new(), BTreeMap::new(), None);
+    let want = if in_slices { Want::Write } else { Want::Own };
+    let leased = 10..11;
+    for step in 0..400 {
+        for &inode in files {
+            let asked = *asking.entry(inode).or_insert_with(|| rig.send(A, acquire(inode, want)));
+            let Some(response) = rig.answer(asked) else { continue };
+            asking.remove(&inode);
+            let Ok(Reply::InodeInfo(info)) = response else { continue };
+            let is_leased = rig.volume.tree.is_leased(inode, leased.start);
+            let next = match mode(&info) {
+                LeaseMode::Owned(epoch) => {
+                    Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }
+                }
+                LeaseMode::SharedWrite(epoch) if !is_leased => {
+                    Operation::LeaseRange { inode, epoch, needed: leased.clone(), ahead: 0 }
+                }
+                _ => continue,
+            };
+            asking.insert(inode, rig.send(A, next));
+        }
+        rig.send(C, acquire(ROOT, Want::Status));
+        if in_slices {
+            // Another writer keeps the file shared.
+            rig.send(C, acquire(files[0], Want::Write));
+        }
+        rig.pass(TICK);
+        for (client, delay) in [(A, 8), (C, 3)] {
+            unanswered.extend(rig.peer(client).notices.drain(..).map(|it| (step + delay, client, it)));
+        }
+        for (_, client, notice) in Vec::from_iter(unanswered.extract_if(.., |it| it.0 <= step)) {
+            let Notice::RecallRange { inode, .. } = notice else {
+                rig.answer_notice(client, notice);
+                continue;
+            };
+            unanswered.retain(|it| !matches!(it.2, Notice::RecallRange { .. }));
+            let (epoch, returned) = (rig.volume.tree.write_epochs[&inode].epoch, vec![leased.clone()]);
+            let (bound, discarded, size, gaps_end) = Default::default();
+            rig.send(
+                A,
+                Operation::Publish(Publication { inode, epoch, returned, bound, discarded, size, gaps_end }),
+            );
+        }
+        if step == 2 {
+            ticket = Some(rig.send(B, call.clone()));
+        } else if let Some(response) = ticket.and_then(|ticket| rig.answer(ticket)) {
+            return response.is_ok();
+        }
+    }
+    false
+}
+
+#[test]
+fn a_writer_and_a_busy_directory_cannot_starve_a_rename_or_a_link() {
+    let rename = |mode| Operation::Rename {
+        parent: ROOT,
+        name: "file".into(),
+        new_parent: ROOT,
+        new_name: "other".into(),
+        mode,
+        requester: Requester::ROOT,
+    };
+    let mut starved = Vec::new();
+    for in_slices in [false, true] {
+        for name in ["rename", "link"] {
+            let mut rig = rig_that_stores_sync_states();
+            let inode = if in_slices { shared_file(&mut rig).0 } else { rig.make_written("file", CHUNK) };
+            let link = Operation::Link { inode, parent: ROOT, name: "other".into() };
+            let call = if name == "link" { link } else { rename(RenameMode::Replace) };
+            if !ends_beside_a_busy_writer(&mut rig, call, &[inode], in_slices) {
+                starved.push((name, in_slices));
+            }
+        }
+    }
+    let mut rig = rig_that_stores_sync_states();
+    let files = ["file", "other"].map(|name| rig.make_written(name, CHUNK));
+    if !ends_beside_a_busy_writer(&mut rig, rename(RenameMode::Exchange), &files, false) {
+        starved.push(("exchange", false));
+    }
+    assert_eq!(starved, []);
+}

@@ -82,3 +82,23 @@ fn a_schedule_that_waits_for_silent_hosts_says_so_until_it_goes_on() {
     assert_eq!(rig.volume.scheduler.failing_count(), 0);
     assert!(rig.volume.tree.snapshots.schedules[&(tree, 20)].due > rig.now.wall.seconds - 20);
 }
+
+#[test]
+fn a_schedule_leaves_a_cut_off_hosts_pending_appends_alone() {
+    for fails_over in [false, true] {
+        let mut rig = Rig::with_snapshots();
+        let inode = rig.make_written("log", CHUNK);
+        let order =
+            Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: None, caller_waits: false };
+        assert!(matches!(rig.call(A, order), Ok(Reply::OrderedDirect { may_return: true, .. })));
+        rig.peer(A).behaviour = Behaviour::Silent;
+        if fails_over {
+            rig.fail_over();
+            [B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+        }
+        rig.call(B, schedule(ROOT, 1, Requester::ROOT)).unwrap();
+        rig.pass(LEASE_EXPIRES_AFTER + INTERVAL);
+        assert_eq!(rig.volume.sync_state(inode).dropped, None, "{fails_over}");
+        assert_eq!(rig.volume.scheduler.failing_count(), 1);
+    }
+}
