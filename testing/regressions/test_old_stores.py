@@ -15,7 +15,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -172,7 +171,6 @@ def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_w
     expect_refusal_before_serving(lab)
 
 
-@known_issue("new-manager-ends-metas-wait-for-witnesses", sometimes=True)
 def test_meta_keeps_waiting_for_witnesses_when_the_manager_changes(lab):
     lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
     first, _ = make_one_server_no_witness(lab)
@@ -183,6 +181,42 @@ def test_meta_keeps_waiting_for_witnesses_when_the_manager_changes(lab):
     start(lab, *MANAGERS)
     has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), 15)
     expect(not has_stood_by, "meta stops waiting")
+
+
+def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_status_says_why(lab):
+    lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
+    first, others = make_one_server_no_witness(lab)
+    before = {meta: len(lab.log(meta)) for meta in METAS}
+
+    def expect_wait(seconds, when):
+        has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), seconds)
+        expect(not has_stood_by, f"meta stops waiting {when}")
+
+    start(lab, *ETCD, *LEADERS, first)
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    lab.power_cut(first)
+    expect_wait(20, "when the survivor loses power again")
+    lab.kill(*MANAGERS)
+    start(lab, *MANAGERS, first)
+    expect_wait(8, "when the manager changes")
+    lab.kill(*METAS)
+    start(lab, *METAS)
+    expect_wait(8, "when it restarts")
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven again")
+    (warning,) = [it for it in lab.status()["warnings"] if "no meta server leads" in it]
+    expect(all(it in warning for it in [*others, "catena trust --drives-are-current"]), warning)
+    start(lab, *others)
+    expect_refusal_before_serving(lab)
+
+
+@pytest.mark.parametrize("dead", [1, 2, 3])
+def test_new_leaders_do_not_wait_for_servers_that_have_died_while_the_others_kept_running(lab, dead):
+    lab.up(servers=5, mounts=1)
+    write_file(lab.path(0, "file"), b"data")
+    lab.kill(*lab.members("file")[:dead], "manager-0", "meta-0")
+    start(lab, "manager-0", "meta-0")
+    made = attempt(os.mkdir, lab.path(0, "new"))
+    expect(made is None, f"mkdir gives {made!r}")
 
 
 def test_meta_waits_for_two_late_servers_of_many_before_their_chains_are_found_unproven(lab):

@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 pub use read::coalesce::coalescer;
 pub use read::{Outcome, Piece};
 pub use relay::Relay;
-pub use witnesses::{PositionRecorder, WITNESSES};
+pub use witnesses::PositionRecorder;
 
 use crate::backlog::Backlog;
 use crate::liveness::Liveness;

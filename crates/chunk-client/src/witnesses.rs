@@ -8,14 +8,12 @@ use std::time::{Duration, Instant};
 
 use catena_types::ChainId;
 use catena_types::heartbeat::TermPosition;
-use catena_wire::storage::{Positions, Request, Response};
+use catena_wire::storage::{Positions, Request, Response, WITNESSES};
 
 use crate::call::{Call, wait};
 use crate::deadline::TICK;
 use crate::{ChunkClient, Shared};
 
-/// How many servers record each position, so that one of them may be lost.
-pub const WITNESSES: usize = 2;
 /// The servers to choose from are members of the first chains that are tried.
 const MAX_SERVERS: usize = 8;
 const MAX_CHAINS: u32 = 64;

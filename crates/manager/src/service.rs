@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use catena_types::Moment;
 use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
+use catena_wire::storage::WITNESSES;
 use catena_wire::meta::VolumeId;
 use catena_wire::upgrade::Reporter;
 use catena_wire::{Handler, Peer, Role, Scope};
@@ -217,9 +218,9 @@ impl Service {
             .warnings
             .extend(status.partitioned_hosts.iter().take(MAX_HOSTS_NAMED).map(ToString::to_string));
         let volumes = status.volumes();
-        status.warnings.extend(recorded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
-            format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")
-        }));
+        let leaderless = recorded.iter().filter(|volume| !volumes.contains_key(volume));
+        let warnings = Vec::from_iter(leaderless.map(|&volume| leaderless_warning(volume, &status)));
+        status.warnings.extend(warnings);
         status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.volume_bytes.warnings());
         status.warnings.extend(self.expiries.warnings(now));
@@ -255,4 +256,20 @@ impl Service {
         recent.sort_by_key(|meta| std::cmp::Reverse(meta.term));
         recent
     }
+}
+
+fn leaderless_warning(volume: u32, status: &Status) -> String {
+    let stall = format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store");
+    let servers = &status.awaited_servers;
+    if servers.len() < WITNESSES {
+        return stall;
+    }
+    let named = servers[..servers.len().min(MAX_HOSTS_NAMED)].join(", ");
+    let more = if servers.len() > MAX_HOSTS_NAMED { " and others" } else { "" };
+    let otherwise =
+        if status.unproven.is_empty() { "" } else { ", or run `catena trust --drives-are-current`" };
+    format!(
+        "{stall}. A meta server that has just started waits for {named}{more}, which may know of changes that its \
+         store has lost. Start them{otherwise}"
+    )
 }

@@ -8,10 +8,11 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use catena_chunk_client::{ChunkClient, WITNESSES};
+use catena_chunk_client::ChunkClient;
 use catena_types::heartbeat::TermPosition;
 use catena_wire::manager::{Request, Response, ServerStatus, Status};
 use catena_wire::meta::LogPosition;
+use catena_wire::storage::WITNESSES;
 use tokio::time::sleep;
 
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
@@ -21,8 +22,9 @@ const STARTING_INTERVAL: Duration = Duration::from_millis(200);
 const LEADING_INTERVAL: Duration = Duration::from_secs(1);
 /// While a leader waits for servers, it asks the manager for their addresses once in so many rounds.
 const ROUNDS_PER_STATUS: usize = 30;
-/// After a power cut the manager takes up to this long to find that chains are unproven.
-const OUTAGE_NOTICED_AFTER: Duration = Duration::from_secs(15);
+/// How long members of chains get to answer if the manager does not wait for them. It may have heard them last just
+/// before they lost power, or first just before they are asked.
+const GRACE: Duration = Duration::from_secs(5);
 
 /// One round of questions to all storage servers, and the repeats for those that do not answer.
 pub struct DriveWitnesses<'a> {
@@ -30,17 +32,20 @@ pub struct DriveWitnesses<'a> {
     chunks: &'a ChunkClient,
     /// The servers that have answered for all their drives.
     heard: BTreeSet<SocketAddr>,
+    /// Those that have answered at all.
+    reached: BTreeSet<SocketAddr>,
 }
 
 impl<'a> DriveWitnesses<'a> {
     pub fn new(guard: &'a LineageGuard<'a>, chunks: &'a ChunkClient) -> Self {
-        Self { guard, chunks, heard: BTreeSet::new() }
+        Self { guard, chunks, heard: BTreeSet::new(), reached: BTreeSet::new() }
     }
 
     /// Returns the positions that the servers have. If both witnesses may be among servers that have yet to return from a
     /// power cut, it waits for them, for as long as their chains do. A running leader has done that already, and ends the wait.
     pub async fn hear_before_campaign(mut self) -> anyhow::Result<Vec<LogPosition>> {
         let (began, mut seen, mut first_renewal) = (Instant::now(), Vec::new(), None);
+        let mut last_awaited = began;
         loop {
             let status = self.status().await?;
             for position in self.ask(&status).await? {
@@ -48,7 +53,10 @@ impl<'a> DriveWitnesses<'a> {
                     seen.push(position);
                 }
             }
-            let silent = self.awaited(&status, began.elapsed() < OUTAGE_NOTICED_AFTER);
+            if self.awaited(&status, false) >= WITNESSES {
+                last_awaited = Instant::now();
+            }
+            let silent = self.awaited(&status, last_awaited.elapsed() < GRACE);
             if silent < WITNESSES {
                 return Ok(seen);
             }
@@ -96,23 +104,21 @@ impl<'a> DriveWitnesses<'a> {
         status.servers.iter().map(|server| server.address).filter(|it| !self.heard.contains(it)).collect()
     }
 
-    /// How many of the silent servers have a drive that an unproven chain waits for, or soon may. A large cluster always
-    /// has others: servers that died long ago, or have a drive that did.
-    fn awaited(&self, status: &Status, may_be_unnoticed: bool) -> usize {
-        let drives = status.unproven.iter().flat_map(|chain| &chain.waiting_for);
-        let names = BTreeSet::from_iter(drives.map(|drives| &drives.server));
-        // A server has left its chains a moment before the status lists them as unproven. They are unavailable meanwhile.
-        let is_undecided = |server: &ServerStatus| {
-            !status.unavailable.is_empty() || !server.up && server.targets.iter().any(|it| it.chains > 0)
+    /// How many of the silent servers the manager waits for, and with `has_grace` also the members that have not been
+    /// reached. A large cluster always has others: servers that died long ago, or have a drive that did.
+    fn awaited(&self, status: &Status, has_grace: bool) -> usize {
+        let is_late = |server: &ServerStatus| {
+            !self.reached.contains(&server.address) && server.targets.iter().any(|it| it.chains > 0)
         };
         let silent = status.servers.iter().filter(|server| !self.heard.contains(&server.address));
-        silent.filter(|it| names.contains(&it.name) || may_be_unnoticed && is_undecided(it)).count()
+        silent.filter(|it| status.awaited_servers.contains(&it.name) || has_grace && is_late(it)).count()
     }
 
     async fn ask(&mut self, status: &Status) -> anyhow::Result<Vec<LogPosition>> {
         let (chunks, volume, servers) = (self.chunks.clone(), self.guard.volume.0, self.silent(status));
         let answers =
             tokio::task::spawn_blocking(move || chunks.positions(volume, &servers, ANSWER_TIMEOUT)).await?;
+        self.reached.extend(answers.iter().map(|(address, _)| *address));
         self.heard.extend(answers.iter().filter(|(_, it)| it.is_complete).map(|(address, _)| *address));
         let positions = answers.into_iter().flat_map(|(_, answer)| answer.terms);
         Ok(positions.map(|TermPosition { term_id, lineage }| LogPosition { lineage, term_id }).collect())

@@ -419,6 +419,10 @@ pub struct Status {
     /// The numbers of all volumes, whether or not a meta server runs for them.
     #[serde(default)]
     pub recorded_volumes: Vec<u32>,
+    /// The names of the servers that have not returned from what may have been a power cut, and that no chain can yet do
+    /// without. A new meta server waits for them, since they may be the only witnesses of its volume's last change.
+    #[serde(default)]
+    pub awaited_servers: Vec<String>,
 }
 
 impl Status {

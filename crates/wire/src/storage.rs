@@ -143,6 +143,9 @@ pub enum Response {
     Positions(Positions),
 }
 
+/// How many servers record each position of a volume's log, so that one of them may be lost.
+pub const WITNESSES: usize = 2;
+
 /// What one server's drives have recorded of one volume's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Positions {

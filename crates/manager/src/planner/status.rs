@@ -91,6 +91,7 @@ impl Planner {
             faulty_parts: self.faulty_parts().collect(),
             warnings: self.warnings(),
             releases: self.releases(),
+            awaited_servers: self.awaited_servers(),
             ..Status::default()
         }
     }

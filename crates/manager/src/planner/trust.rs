@@ -65,9 +65,7 @@ impl Planner {
         if !self.is_stranded(chain) {
             return Vec::new();
         }
-        let uncompared = chain.heirs.iter().chain(&chain.unreconciled).map(|membership| membership.target);
-        let uncompared = uncompared.filter(|&target| !chain.has_absentee(target));
-        let mut copies = BTreeSet::from_iter(uncompared.chain(chain.former_holders()));
+        let mut copies = BTreeSet::from_iter(other_holders(chain));
         if trusted == Trusted::OlderCopies {
             let older =
                 self.fleet.targets.values().filter(|it| it.report.chain_inventory(chain.id).is_some());
@@ -129,6 +127,33 @@ impl Planner {
         })
     }
 
+    /// The servers with a drive that is away, and that a chain is waiting for or may come to wait for.
+    ///
+    /// A chain counts until a holder that is up has proof, so the list is complete before the planner has decided
+    /// anything: in a new term, before a death is declared, and after a second power cut. It is empty if the rest of the
+    /// cluster serves and `catena trust` has nothing to decide, because no one command would then end the wait.
+    pub(super) fn awaited_servers(&self) -> Vec<String> {
+        let is_up = |target: TargetId| self.fleet.is_up(&self.fleet.targets[&target]);
+        let has_proof = |chain: &&ChainRecord| {
+            !chain.is_suspect && chain.holders().any(|it| is_up(it.target) && self.is_proven(chain, it.target))
+        };
+        let (proven, others): (Vec<_>, Vec<_>) =
+            self.table.records().filter(|chain| !chain.abandoned).partition(has_proof);
+        let can_be_trusted = |chain: &&ChainRecord| {
+            chain.members.iter().any(|member| is_up(member.target))
+                || other_holders(chain).any(|copy| self.is_usable(copy))
+        };
+        if !proven.is_empty() && !others.iter().any(can_be_trusted) {
+            return Vec::new();
+        }
+        let away = others.into_iter().flat_map(|chain| {
+            let copies = chain.holders().chain(chain.unreconciled.iter().copied()).map(|it| it.target);
+            copies.filter(|&copy| !self.is_usable(copy) && self.is_expected(chain, copy))
+        });
+        let names = BTreeSet::from_iter(away.map(|target| &self.fleet.host(target).record.name));
+        names.into_iter().cloned().collect()
+    }
+
     /// For each chain that is stranded, the drives that are up and have chunks of it.
     pub(super) fn copies_of_stranded_chains(&self) -> BTreeMap<ChainId, Vec<TargetId>> {
         let stranded = self.table.records().filter(|chain| self.is_stranded(chain));
@@ -143,4 +168,10 @@ impl Planner {
         }
         copies
     }
+}
+
+/// The copies besides the members that were holders when the chain last took writes, some of them twice.
+fn other_holders(chain: &ChainRecord) -> impl Iterator<Item = TargetId> {
+    let uncompared = chain.heirs.iter().chain(&chain.unreconciled).map(|membership| membership.target);
+    uncompared.filter(|&target| !chain.has_absentee(target)).chain(chain.former_holders())
 }

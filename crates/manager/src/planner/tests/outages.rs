@@ -95,6 +95,62 @@ fn two_unproven_holders_wait_for_the_third_until_it_returns_or_is_given_up() {
     }
 }
 
+/// Runs for longer than it takes to declare deaths, and checks every status on the way.
+#[track_caller]
+fn assert_awaits(cluster: &mut Cluster, servers: &[usize]) {
+    let end = cluster.now + seconds(8);
+    cluster.until(seconds(9), |cluster| {
+        let awaited = cluster.status().awaited_servers;
+        assert!(servers.iter().all(|index| awaited.contains(&format!("storage-{index}"))), "{awaited:?}");
+        cluster.now >= end
+    });
+}
+
+#[test]
+fn servers_that_miss_the_return_from_a_power_cut_are_awaited_at_every_moment_until_one_order() {
+    for (servers, away) in [(3, 2), (8, 2), (8, 3), (8, 7)] {
+        let (mut cluster, members) = with_members(servers);
+        let others = (0..servers).filter(|index| !members.contains(index));
+        let all = Vec::from_iter(members.into_iter().chain(others));
+        let (away, back) = all.split_at(away);
+        for has_new_manager in [true, false] {
+            cluster.set(0..servers, State::Killed);
+            if has_new_manager {
+                cluster.fail_over(true);
+            } else {
+                cluster.run(seconds(2));
+            }
+            assert_awaits(&mut cluster, away);
+            for &index in back {
+                reboot(&mut cluster, index);
+                assert_awaits(&mut cluster, away);
+            }
+            cluster.fail_over(true);
+            assert_awaits(&mut cluster, away);
+        }
+        trust(&mut cluster);
+        cluster.until(seconds(5), |cluster| cluster.status().awaited_servers.is_empty());
+        cluster.fail_over(true);
+        cluster.until(seconds(1), |cluster| cluster.status().awaited_servers.is_empty());
+    }
+}
+
+#[test]
+fn servers_that_die_while_the_others_keep_running_are_not_awaited() {
+    for dead in 1..=3 {
+        let (mut cluster, members) = with_members(6);
+        cluster.set(members[..dead].iter().copied(), State::Killed);
+        for _ in 0..2 {
+            for _ in 0..100 {
+                cluster.run(ms(100));
+                assert_eq!(cluster.status().awaited_servers, [""; 0]);
+            }
+            cluster.fail_over(true);
+            cluster.until(seconds(1), |cluster| cluster.status().awaited_servers.is_empty());
+        }
+    }
+}
+
 #[test]
 fn a_lone_member_that_has_restarted_may_take_a_fence_only_if_it_has_provably_lost_nothing() {
     for is_proven in [true, false] {
