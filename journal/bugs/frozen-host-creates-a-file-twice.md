@@ -1,11 +1,11 @@
-# A create on a host that is frozen past its lease can take effect twice
+# A create on a host that was frozen past its lease took effect twice
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** Once, in `catena-test races --faults pause --seed 596849`. A mount was frozen for 14 s during an `open` with `O_CREAT`. Another host removed the new file meanwhile. The `open` then succeeded, and the name was back, as an empty file.
+**How it showed.** In `catena-test races --faults pause --seed 596849`, a mount was frozen for 14 s during an `open` with `O_CREAT`. Another host removed the new file meanwhile. The `open` then succeeded, and the name was back, as an empty file.
 
-**Cause.** Not confirmed. `Client::create` opens the inode that it has made, which gives `ESTALE` if the inode has gone since. The kernel then repeats the whole call, as in [a similar bug](create-is-applied-twice.md).
+**Cause.** `Client::create` opens the inode that it has made, which gave `ESTALE` if the inode had gone since. The kernel then repeats the whole call, as in [a similar bug](create-is-applied-twice.md).
 
-**Fix.** None has been tried. That `ESTALE` should probably be `EIO`.
+**Fix.** Once a call has changed something, the client turns `ESTALE` into `EIO`, as it already did `EINTR`. That also covers the request for a file's attributes that can follow a truncate.
 
-**Test.** None yet. Freezing the mount just before meta's reply, and removing the file after the lease had ended, did not show it, with `O_WRONLY` or with `O_RDWR`.
+**Test.** `test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once` in `testing/regressions/test_write_guarantees.py`.

@@ -189,7 +189,9 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
     before = {meta: len(lab.log(meta)) for meta in METAS}
 
     def expect_wait(seconds, when):
-        has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), seconds)
+        has_stood_by = eventually(
+            lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), seconds
+        )
         expect(not has_stood_by, f"meta stops waiting {when}")
 
     start(lab, *ETCD, *LEADERS, first)

@@ -513,6 +513,68 @@ def test_a_create_whose_reply_was_lost_takes_effect_once(lab):
     expect(not (was_removed and os.listdir(there)), "the file is back after another host removed it")
 
 
+def change_unheard(lab, old, change, hold_reply, release_reply):
+    """Has host 0 empty or create a file that has `old`, while `hold_reply` keeps meta's answer from it.
+    Returns the call and host 1's path. It starts over if host 0 had to ask meta something else first."""
+    meta = lab.pid("meta-0")
+    # All are made first, because a directory that has just changed is not cached.
+    trials = [lab.paths(f"{trial}/file") for trial in range(8)]
+    for _, there in trials:
+        there.parent.mkdir()
+        if old:
+            write_file(there, old)
+    for here, there in trials:
+        for _ in range(3):
+            os.stat(here.parent)
+            assert here.exists() == bool(old)
+        os.kill(meta, signal.SIGSTOP)
+        call = in_thread(change, here)
+        call.has_ended(0.2)
+        hold_reply()
+        os.kill(meta, signal.SIGCONT)
+        if eventually(lambda there=there: there.exists() and there.stat().st_size == 0, 15):
+            return call, there
+        release_reply()
+        call.result(60)
+    raise AssertionError("the change never reached meta")
+
+
+def remove_for_good(lab, remove):
+    free_inodes = os.statvfs(lab.path(1)).f_ffree
+    remove()
+    wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
+
+
+def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(lab):
+    lab.up()
+    freeze, thaw = (functools.partial(lab.signal, it, "mount-0") for it in (signal.SIGSTOP, signal.SIGCONT))
+    create, there = change_unheard(lab, None, lambda it: os.open(it, os.O_WRONLY | os.O_CREAT), freeze, thaw)
+    remove_for_good(lab, there.unlink)
+    # Host 0 must read the reply before it learns that its session has expired.
+    lab.do("cut", "mount-0")
+    thaw()
+    create.has_ended(1)
+    lab.do("heal", "mount-0")
+    assert create.has_ended(60)
+    expect(not there.exists(), "the file is back after another host removed it")
+
+
+@pytest.mark.parametrize("call", ["truncate", "open"])
+def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, call):
+    def empty(path):
+        return os.truncate(path, 0) if call == "truncate" else os.open(path, os.O_WRONLY | os.O_TRUNC)
+
+    lab.up()
+    cut = functools.partial(lab.do, "cut", "meta-0", "--from", "mount-0", "--one-way")
+    heal = functools.partial(lab.do, "heal", "mount-0")
+    truncate, there = change_unheard(lab, b"old", empty, cut, heal)
+    write_file(lab.path(1, "new"), b"new")
+    remove_for_good(lab, lambda: os.rename(lab.path(1, "new"), there))
+    heal()
+    assert truncate.has_ended(60)
+    expect(read_file(there) == b"new", "one call has emptied two files")
+
+
 def test_an_overwrite_of_a_shared_file_changes_its_times(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))

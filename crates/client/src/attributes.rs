@@ -237,7 +237,7 @@ impl Client {
     pub fn clear_set_id_bits(&self, inode: InodeId) -> Result<()> {
         if self.has_set_id_bits(inode)? {
             let changes = AttributeChanges { clear_set_id: Some(SetIdRule::Write), ..Default::default() };
-            self.setattr(inode, None, changes)?;
+            self.setattr(inode, None, changes).map_err(Error::for_open_file)?;
         }
         Ok(())
     }

@@ -88,12 +88,13 @@ impl Error {
         self
     }
 
-    /// Turns `EINTR`, which says that nothing has changed, into `EIO`.
+    /// Turns `EINTR` and `ESTALE` into `EIO`. Both say that nothing has changed, so the caller or the kernel would repeat
+    /// the call.
     pub(crate) fn after_partial_change(self) -> Self {
         if self.is_errno(Errno::INTR) {
             return Self::io("the call was interrupted, and some or all of it may have taken effect");
         }
-        self
+        self.for_open_file()
     }
 
     pub(crate) fn after_change_if(self, has_changed: bool) -> Self {

@@ -41,7 +41,8 @@ impl Client {
                     if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
                         owner.record_announced();
                     }
-                    return Ok((attributes, self.core.open(inode, Kind::File, options)?));
+                    let handle = self.core.open(inode, Kind::File, options);
+                    return Ok((attributes, handle.map_err(Error::after_partial_change)?));
                 }
                 Err(error) if error.is(meta::Error::Exists) && !options.exclusive => {}
                 Err(error) => return Err(error),

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use catena_types::Moment;
 use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
-use catena_wire::storage::WITNESSES;
 use catena_wire::meta::VolumeId;
+use catena_wire::storage::WITNESSES;
 use catena_wire::upgrade::Reporter;
 use catena_wire::{Handler, Peer, Role, Scope};
 use parking_lot::Mutex;
@@ -259,7 +259,9 @@ impl Service {
 }
 
 fn leaderless_warning(volume: u32, status: &Status) -> String {
-    let stall = format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store");
+    let stall = format!(
+        "no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store"
+    );
     let servers = &status.awaited_servers;
     if servers.len() < WITNESSES {
         return stall;

@@ -135,7 +135,8 @@ impl Planner {
     pub(super) fn awaited_servers(&self) -> Vec<String> {
         let is_up = |target: TargetId| self.fleet.is_up(&self.fleet.targets[&target]);
         let has_proof = |chain: &&ChainRecord| {
-            !chain.is_suspect && chain.holders().any(|it| is_up(it.target) && self.is_proven(chain, it.target))
+            !chain.is_suspect
+                && chain.holders().any(|it| is_up(it.target) && self.is_proven(chain, it.target))
         };
         let (proven, others): (Vec<_>, Vec<_>) =
             self.table.records().filter(|chain| !chain.abandoned).partition(has_proof);

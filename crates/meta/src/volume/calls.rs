@@ -405,6 +405,15 @@ impl Volume {
     /// Builds the reply to a call that has taken effect. It uses the present state, because a stored reply
     /// would grant stale leases.
     pub(super) fn reply_from_outcome(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
+        match self.describe_outcome(waiter, outcome) {
+            // By the time of a retry the inode may have gone. After `Stale`, the kernel would make the call again, on
+            // whatever has the name by then.
+            Err(AttemptError::Fail(Error::Stale)) => Err(Error::Revoked.into()),
+            reply => reply,
+        }
+    }
+
+    fn describe_outcome(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
             (
                 Operation::Create { parent, name, inode: new }
@@ -478,8 +487,6 @@ impl Volume {
         name: &[u8],
         inode: InodeId,
     ) -> Attempt<InodeInfo> {
-        // By the time of a retry the inode may have gone. After `Stale`, the caller would make the entry again.
-        self.tree.inode(inode).map_err(|_| Error::Revoked)?;
         let mut info = self.acquire(context, inode, Want::Name)?;
         // By the time of a retry, the entry may have been renamed.
         info.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);

@@ -154,3 +154,16 @@ fn the_retry_of_a_create_whose_file_has_gone_does_not_invite_another() {
     let retry = rig.post_call(A, sequence, vec![], create(ROOT, "job", new_inode(Kind::File)));
     assert_eq!(rig.answer(retry).unwrap(), Err(Error::Revoked));
 }
+
+#[test]
+fn the_retry_of_a_truncate_whose_file_has_gone_does_not_invite_another() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "job", Kind::File);
+    let changes = AttributeChanges { size: Some(0), ..Default::default() };
+    rig.call(A, Operation::SetAttributes { inode, changes }).unwrap();
+    let sequence = rig.peer(A).sequence;
+    rig.call(B, unlink("job")).unwrap();
+    rig.pass(Duration::from_secs(3));
+    let retry = rig.post_call(A, sequence, vec![], Operation::SetAttributes { inode, changes });
+    assert_eq!(rig.answer(retry).unwrap(), Err(Error::Revoked));
+}
