@@ -141,6 +141,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
+| [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |

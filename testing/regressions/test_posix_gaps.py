@@ -85,6 +85,37 @@ def test_space_that_fallocate_set_aside_past_the_end_can_be_given_back(lab, call
     expect(outcome == 0, f"beside a file of 1 MiB, reserving 32 of 40 MiB gives {outcome!r}")
 
 
+@pytest.mark.parametrize("mode", [0, KEEP_SIZE])
+def test_stat_counts_the_space_that_fallocate_has_set_aside(lab, mode):
+    lab.up()
+    here, there = lab.paths("file")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"head")
+
+    def check(mib, when):
+        found = [status.st_blocks * 512 for status in (os.fstat(descriptor), there.stat())]
+        expect(found == [mib * MIB] * 2, f"{when}, the hosts count {found} bytes")
+
+    assert allocate(descriptor, 0, 16, mode) == 0
+    check(16, "after fallocate")
+    os.write(descriptor, os.urandom(5 * MIB))
+    check(16, "after a write")
+    assert allocate(descriptor, 8, 8, PUNCH_HOLE | KEEP_SIZE) == 0
+    check(8, "after a punch")
+    os.ftruncate(descriptor, MIB)
+    check(1, "after a truncate")
+
+
+def test_rsync_copies_a_file_exactly_when_it_preallocates(lab):
+    """It allocates a byte too many, and cuts that off only if `stat` counts the space."""
+    lab.up()
+    data = os.urandom(50_001)
+    write_file(lab.scratch / "source", data)
+    lab.run("rsync", "--sparse", "--preallocate", lab.scratch / "source", lab.path(0, "copy"))
+    found = read_file(lab.path(1, "copy"))
+    expect(found == data, f"the copy of {len(data)} bytes has {len(found)}")
+
+
 def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     lab.up(mounts=1)
     lab.admin("quota", "--bytes", "40M")

@@ -27,6 +27,7 @@ pub struct Attributes {
     pub gid: u32,
     pub device: u32,
     pub size: u64,
+    /// Includes the space that `fallocate` has set aside.
     pub allocated_bytes: u64,
     pub accessed: SystemTime,
     pub modified: SystemTime,
@@ -82,7 +83,7 @@ impl Attributes {
             gid,
             device,
             size,
-            allocated_bytes,
+            allocated_bytes: allocated_bytes.max(attributes.preallocated_size),
             accessed,
             modified,
             changed,
@@ -139,6 +140,7 @@ impl From<Attributes> for meta::Attributes {
             changed,
             has_xattrs,
             gaps_end: 0,
+            preallocated_size: 0,
         }
     }
 }

@@ -185,6 +185,7 @@ impl State {
             modified: never,
             changed: never,
             has_xattrs: false,
+            preallocated_size: 0,
         };
         Self {
             id,

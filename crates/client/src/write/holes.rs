@@ -83,11 +83,9 @@ impl Core {
                 (most_free, grew_at) = (space.free_bytes, Instant::now());
             }
             let may_wait = grew_at.elapsed() < SPACE_RETURNS_WITHIN && began.elapsed() < MAX_SPACE_WAIT;
-            match inode.session.call(Operation::Preallocate {
-                inode: inode.id,
-                bytes: range.clone(),
-                cluster_free_bytes,
-            }) {
+            let operation =
+                Operation::Preallocate { inode: inode.id, bytes: range.clone(), cluster_free_bytes };
+            match self.change_preallocation(inode, true, operation) {
                 Err(error) if error.is(meta::Error::NoSpace) && may_wait => {}
                 Err(error) if error.is(meta::Error::ByteQuota) && began.elapsed() < SPACE_RETURNS_WITHIN => {}
                 Err(error) if !error.is_unsupported() => return Err(error.for_open_file()),
@@ -102,10 +100,18 @@ impl Core {
 
     /// Has meta give back the space that it has set aside in `range`.
     fn deallocate(&self, inode: &Inode, range: &Range<u64>) -> Result<()> {
-        match inode.session.call(Operation::Deallocate { inode: inode.id, bytes: range.clone() }) {
+        let is_shown = inode.state.lock().attributes.preallocated_size > 0;
+        let operation = Operation::Deallocate { inode: inode.id, bytes: range.clone() };
+        match self.change_preallocation(inode, is_shown, operation) {
             Err(error) if !error.is_unsupported() => Err(error.for_open_file()),
             _ => Ok(()),
         }
+    }
+
+    /// If the change can show in `stat`, gives up the names lease, so that the attributes are fetched again.
+    fn change_preallocation(&self, inode: &Inode, is_shown: bool, operation: Operation) -> Result<()> {
+        let releases = Vec::from_iter(self.release_early(inode, is_shown, false));
+        inode.session.call_releasing(releases, operation).map(drop)
     }
 
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch

@@ -423,7 +423,8 @@ impl Volume {
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
         // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
         let chunks = self.tree.inodes[&inode].layout.chunk_count() + self.tree.leased_chunk_count(inode);
-        attributes(record, chunks, self.gaps_end(inode))
+        let preallocated_size = self.tree.preallocations.get(&inode).map_or(0, |it| it.allocated_bytes);
+        Attributes { preallocated_size, ..attributes(record, chunks, self.gaps_end(inode)) }
     }
 }
 
@@ -445,6 +446,7 @@ pub fn attributes(record: &Record, chunks: u64, gaps_end: u64) -> Attributes {
         modified,
         changed,
         has_xattrs: record.has_xattrs,
+        preallocated_size: 0,
     }
 }
 

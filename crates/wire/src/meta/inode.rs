@@ -147,6 +147,9 @@ pub struct Attributes {
     pub changed: Timestamp,
     /// If false, the inode has no extended attributes, and the client need not ask for them.
     pub has_xattrs: bool,
+    /// What `allocated_bytes` will be once the file has used the space that `fallocate` set aside, or 0 if there is none.
+    #[serde(default)]
+    pub preallocated_size: u64,
 }
 
 /// Describes the inode that a `Create` makes.
