@@ -13,9 +13,8 @@ repairs them if need be, and refuses the write if no drive has them. Each other 
 before it stages the write. If that fails for six seconds, its drive stops and is opened again, with the old version in place.
 Only a joiner may still store such a block as corrupt, and it repairs the block as soon as it is a member.
 
-**Cost.** The head reads a write's edge blocks before it forwards the write, and not meanwhile. A file cannot be cut inside a
-block that is lost everywhere. If a writer dies with unsynced bytes in such a block, the whole file gives `EIO` until it is cut
-before that block or replaced.
+**Cost.** The head reads a write's edge blocks before it forwards the write, and not meanwhile. A file that is cut inside a
+block that is lost everywhere [cannot grow](lost-last-block-blocked-the-whole-file.md).
 
 **Test.** `test_a_write_into_a_block_that_no_replica_can_read_fails_and_destroys_nothing` and
 `test_a_write_into_a_block_that_one_replica_can_read_is_readable_on_the_others` in `testing/regressions/test_corrupt_blocks.py`,

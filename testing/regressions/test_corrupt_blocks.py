@@ -1,5 +1,6 @@
 """Corrupt and unreadable blocks, together with writes, resyncs and rebuilds."""
 
+import errno
 import os
 import signal
 import threading
@@ -13,7 +14,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -292,11 +292,74 @@ def test_a_write_that_a_lost_frozen_block_has_failed_does_not_keep_the_file_from
     expect_repair_by_a_write(lab, data)
 
 
-@known_issue("corrupt-frozen-chunk-blocks-writes")
 def test_a_truncate_that_keeps_a_lost_frozen_block_does_not_keep_the_file_from_repair(lab):
     data = lose_a_frozen_block(lab)
     os.truncate(lab.path(0, "file"), 8 * BLOCK)
     expect_repair_by_a_write(lab, data[: 8 * BLOCK])
+
+
+def expect_no_growth(path):
+    """Tries each way to grow the file, just after an overwrite has made this host its owner."""
+    size = os.stat(path).st_size
+    for name, flag, grow in [
+        ("a write", 0, lambda descriptor: os.pwrite(descriptor, b"x", 3 * CHUNK)),
+        ("an append", os.O_APPEND, lambda descriptor: os.write(descriptor, b"x")),
+        ("a truncate", 0, lambda descriptor: os.ftruncate(descriptor, 3 * CHUNK)),
+        ("fallocate", 0, lambda descriptor: checked(libc.fallocate(descriptor, 0, 0, 3 * CHUNK))),
+    ]:
+        descriptor = os.open(path, os.O_RDWR | flag)
+        outcome = attempt(write_file, path, os.pread(descriptor, BLOCK, 0), 0)
+        expect(outcome is None, f"a write to another chunk gives {outcome!r}")
+        outcome = attempt(grow, descriptor)
+        expect(getattr(outcome, "errno", None) == errno.EIO, f"{name} gives {outcome!r}")
+        attempt(os.close, descriptor)
+        expect(os.stat(path).st_size == size, f"{name} has changed the size")
+
+
+@pytest.mark.parametrize("chunk", ["frozen", "plain"])
+def test_bytes_that_a_lost_block_keeps_from_being_trimmed_block_only_growth_and_never_come_back(lab, chunk):
+    lab.up(cache_mib=0)
+    (tree := lab.path(0, "tree")).mkdir()
+    data, lost = bytearray(os.urandom(CHUNK + 10 * BLOCK)), CHUNK + 5 * BLOCK
+    write_file(lab.path(0, "file"), data)
+    os.link(lab.path(0, "file"), tree / "file")
+    if chunk == "frozen":
+        lab.catena("snapshot", "create", tree, "old")
+    for server in lab.servers():
+        corrupt(lab, server, data, lost // BLOCK)
+    # A frozen chunk is copied whole. Of any other, a trim reads only the block in which the file ends.
+    del data[lost + (2 * BLOCK if chunk == "frozen" else 100) :]
+    os.truncate(tree / "file", len(data))
+    expect_no_growth(tree / "file")
+    snapshot = lab.catena("snapshot", "create", tree, "new", check=False)
+    expect(snapshot.status == 0, f"a snapshot gives {snapshot.stderr}")
+    lab.catena("snapshot", "restore", tree / ".snapshots/new", lab.path(0, "restored"))
+
+    data[lost : lost + BLOCK] = bytes(len(data[lost : lost + BLOCK]))
+    for path in (tree / "file", lab.path(0, "restored") / "file"):
+        descriptor, punch_hole = os.open(path, os.O_RDWR), 3
+        checked(libc.fallocate(descriptor, punch_hole, lost, BLOCK))
+        outcome = attempt(os.pwrite, descriptor, b"x", 2 * CHUNK)
+        expect(outcome == 1, f"after the repair, a write gives {outcome!r}")
+        os.close(descriptor)
+    data = data.ljust(2 * CHUNK, b"\0") + b"x"
+    expect_contents(lab, data)
+    expect(read_file(lab.path(1, "restored") / "file") == data, "the restored file has its truncated bytes")
+
+
+def test_a_dead_writers_file_can_be_read_although_the_block_in_which_it_ends_is_lost(lab):
+    lab.up(cache_mib=0)
+    data = os.urandom(5 * BLOCK + 100)
+    write_file(lab.path(0, "file"), data)
+    # A full chunk is sent at once, and the new size only some seconds later.
+    unsynced = os.urandom(CHUNK - len(data))
+    os.pwrite(os.open(lab.path(0, "file"), os.O_WRONLY), unsynced, len(data))
+    wait_until(lambda: all(lab.find_on_drive(it, unsynced[-64:]) >= 0 for it in lab.servers()), "it is sent")
+    lab.kill("mount-0")
+    for server in lab.servers():
+        lab.flip_bit(server, unsynced[:64])
+    found = attempt(lambda: os.pread(os.open(lab.path(1, "file"), os.O_RDONLY | os.O_DIRECT), BLOCK, 0))
+    expect(found == data[:BLOCK], f"the first block reads as {summary(found)}")
 
 
 def test_an_heir_that_cannot_read_the_rest_of_a_block_drops_the_write_and_not_the_block(lab):
@@ -311,4 +374,19 @@ def test_an_heir_that_cannot_read_the_rest_of_a_block_drops_the_write_and_not_th
     lab.signal(signal.SIGCONT, middle)
     wait_until(lambda: lab.members("file") == [middle], "the middle has taken over")
     lab.each("start", head, tail)
+    expect_contents(lab, data)
+
+
+@pytest.mark.parametrize("lost", [4, 5], ids=["replaced", "avoided"])
+def test_scattered_writes_are_saved_although_a_block_among_them_is_lost(lab, lost):
+    data, servers = store(lab)
+    for server in servers:
+        corrupt(lab, server, data, lost)
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY)
+    for offset in range(0, 10 * BLOCK, 2 * BLOCK):
+        data[offset : offset + BLOCK] = block = os.urandom(BLOCK)
+        os.pwrite(descriptor, block, offset)
+    outcome = attempt(os.fsync, descriptor)
+    expect(outcome is None, f"fsync gives {outcome!r}")
+    write_file(lab.path(0, "file"), data[5 * BLOCK :][:BLOCK], 5 * BLOCK)
     expect_contents(lab, data)

@@ -405,7 +405,7 @@ impl State {
         self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
-            self.owner = Some(Box::new(Owner::new(epoch, info.quota_grant)));
+            self.owner = Some(Box::new(Owner::new(epoch, info)));
             self.record_durable_eof();
         }
     }
@@ -503,6 +503,7 @@ mod tests {
             reported_loss: Serial::default(),
             unsynced: Default::default(),
             is_followed: false,
+            has_dirty_tail: false,
         }
     }
 

@@ -150,7 +150,8 @@ impl Worker<'_> {
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
             Err(error) => Err(match self.classify(&error) {
-                JobError::Stalled if self.job.blocks_readers => JobError::Untrimmed,
+                _ if matches!(error, Error::Corrupt { .. }) => JobError::Untrimmable,
+                _ if self.job.blocks_readers => JobError::Untrimmed,
                 other => other,
             }),
         }
@@ -189,8 +190,9 @@ impl Worker<'_> {
                     Place { generation: self.job.epoch.0, chain },
                 )]));
             }
-            Err(Error::Corrupt { .. }) if self.ends_within(chain, frozen, length)? => {
-                return Err(JobError::LostBlock);
+            Err(Error::Corrupt { .. }) => {
+                let is_trimmed = self.ends_within(chain, frozen, length)?;
+                return Err(if is_trimmed { JobError::LostBlock } else { JobError::Untrimmable });
             }
             Err(error) => return Err(self.classify(error)),
         };
@@ -205,7 +207,11 @@ impl Worker<'_> {
         let outcome = self.on_chain(chain, false, |deadline| {
             self.chunks.read(&mut [Piece::new(chain, chunk, length, &mut [0])], deadline)
         });
-        Ok(matches!(outcome.map_err(|error| self.classify(&error))?[..], [Outcome::Filled { bytes: 0, .. }]))
+        match outcome.as_deref() {
+            Ok([Outcome::Filled { bytes: 0, .. }]) => Ok(true),
+            Ok(_) | Err(Error::Corrupt { .. }) => Ok(false),
+            Err(error) => Err(self.classify(error)),
+        }
     }
 
     /// Every patch that meta makes passes here, and one to a frozen chunk is refused.

@@ -42,6 +42,8 @@ pub enum Feature {
     ChunkLimits,
     /// Meta stores the space that `fallocate` has set aside.
     Preallocations,
+    /// A file whose dirty tail cannot be trimmed may have an owner. An earlier client would grow it over those bytes.
+    OwnedDirtyTails,
 }
 
 impl Feature {
@@ -52,6 +54,7 @@ impl Feature {
             Self::Snapshots => FormatLevel(3),
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
+            Self::OwnedDirtyTails => FormatLevel(4),
         }
     }
 }

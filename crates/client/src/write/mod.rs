@@ -239,6 +239,8 @@ struct Write<'caller> {
     must_commit: bool,
     /// How many attempts under a shared lease meta has refused because that lease was recalled.
     recalls: u32,
+    /// The write has given up an ownership with a dirty tail, so that meta would try the trim again.
+    has_asked_for_trim: bool,
 }
 
 impl Write<'_> {
@@ -291,6 +293,7 @@ impl Core {
             lease_requests: None,
             must_commit: false,
             recalls: 0,
+            has_asked_for_trim: false,
         };
         let is_part = state.long_appends.is_through(file.handle);
         if is_part {
@@ -445,6 +448,12 @@ impl Core {
         }
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
+        if state.would_expose_dirty_tail(range.end) {
+            if std::mem::replace(&mut write.has_asked_for_trim, true) {
+                return Err(Error::io("the file cannot grow, because a block of its last chunk is lost"));
+            }
+            return self.step_down(inode, state).map(|()| None);
+        }
         if let Some(missing) = state.missing_quota(&range) {
             quota::ask(inode, state, missing)?;
             return Ok(None);

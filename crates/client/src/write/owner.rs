@@ -36,6 +36,11 @@ impl State {
         self.owner.as_ref().is_some_and(|owner| owner.may_buffer >= unsynced)
     }
 
+    /// Whether this owner must not give the file `size` bytes, because that would bring back truncated ones.
+    pub(super) fn would_expose_dirty_tail(&self, size: u64) -> bool {
+        size > self.attributes.size && self.owner.as_ref().is_some_and(|owner| owner.has_dirty_tail)
+    }
+
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
     fn record_allocated(&mut self, new_chunks: u64) {
         let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
@@ -334,8 +339,8 @@ impl Core {
         if !is_owner || size > catena_types::MAX_FILE_BYTES || (size <= state.attributes.size && !only_grow) {
             return Ok(false);
         }
-        // Only meta can clear the dropped writes of a file that is emptied.
-        if size == 0 || state.missing_quota(&(size..size)).is_some() {
+        // Only meta can clear the dropped writes of a file that is emptied, or trim a dirty tail.
+        if size == 0 || state.would_expose_dirty_tail(size) || state.missing_quota(&(size..size)).is_some() {
             return Ok(false);
         }
         let errors = state.errors.counts();

@@ -16,6 +16,8 @@ pub(crate) struct Owner {
     pub since: Moment,
     /// The allocated size up to which the owner may grow the file without asking meta.
     pub(super) quota_grant: u64,
+    /// See [`meta::InodeInfo::has_dirty_tail`].
+    pub(super) has_dirty_tail: bool,
     /// Frozen chunks that no commit has replaced yet. Their copies need quota, since snapshots keep the originals.
     pub(super) copied_bytes: u64,
     pub(super) sends: Arc<Sends>,
@@ -51,11 +53,12 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub fn new(epoch: Epoch, quota_grant: u64) -> Self {
+    pub fn new(epoch: Epoch, info: &meta::InodeInfo) -> Self {
         Self {
             epoch,
             since: Moment::now(),
-            quota_grant,
+            quota_grant: info.quota_grant,
+            has_dirty_tail: info.has_dirty_tail,
             copied_bytes: 0,
             sends: Arc::default(),
             outbox: Outbox::default(),

@@ -204,15 +204,20 @@ impl Core {
                 self.io.patch(chunk, send.epoch, patch, &payload, deadline)
             })
         };
+        let overwrite_each = || {
+            runs.iter().try_for_each(|run| overwrite(Payload::checksummed(run.start, send.bytes.bytes(run))))
+        };
         if runs.len() <= MAX_PATCHES {
-            return runs
-                .iter()
-                .try_for_each(|run| overwrite(Payload::checksummed(run.start, send.bytes.bytes(run))));
+            return overwrite_each();
         }
         let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
         let mut merged = Buffer::new((end - offset) as usize);
         let piece = Piece { index: send.index, offset, length: end - offset };
-        self.io.fetch_as_writer(piece, Some(chunk), &mut merged)?;
+        match self.io.fetch_as_writer(piece, Some(chunk), &mut merged) {
+            // The runs may avoid the lost block, or replace it.
+            Err(error) if error.is_corrupt() => return overwrite_each(),
+            outcome => outcome?,
+        };
         send.bytes.view().overlay(offset, &mut merged);
         overwrite(Payload::checksummed(offset, merged.freeze()))
     }

@@ -34,7 +34,8 @@ pub enum Detail {
     /// A directory's one entry. A volume's root has none.
     Position { parent: InodeId, name: Name },
     /// A file that has not been written since it came from a backup. Its chunks may have bytes past its size,
-    /// and writers from before the restore have not been fenced. Also a file whose lost writer was fenced on one copy.
+    /// and writers from before the restore have not been fenced. Also a file whose lost writer was fenced on one copy,
+    /// or whose tail could not be trimmed because a block is lost.
     Restored,
     /// A file with chunks that a restore found shortened. Reading or writing the `lost` bytes is an error, until a
     /// truncation removes them. Needs `Feature::LostRanges`.

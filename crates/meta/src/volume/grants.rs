@@ -336,13 +336,16 @@ impl Volume {
             || (want == Want::WriteSlice && self.has_other_writer(inode, client))
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
-        if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing {
+        let keeps_dirty_tail = self.may_keep_dirty_tail(inode);
+        if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing && !keeps_dirty_tail {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(LeaseMode::SharedWrite(epoch));
         }
         self.quiesce(inode, Some(client))?;
-        self.repair(inode, Taint::DirtyTail)?;
+        if !keeps_dirty_tail {
+            self.repair(inode, Taint::DirtyTail)?;
+        }
         Ok(LeaseMode::Owned(self.own(inode, client, context.unsynced)))
     }
 
@@ -382,6 +385,7 @@ impl Volume {
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             unsynced: Unsynced::Nothing,
             is_followed: self.is_followed(inode, client),
+            has_dirty_tail: stored.record.is_restored(),
         }
     }
 

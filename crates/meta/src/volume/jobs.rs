@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, InodeId, Layout, Place};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, Feature, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
 use super::writing::indexes;
@@ -49,7 +49,7 @@ pub enum JobError {
     Stalled,
     /// A repair that blocks readers has stalled on these chains, and has fenced the others.
     Unfenced(BTreeSet<ChainId>),
-    /// A repair that blocks readers has fenced all its chains, and then stalled in its trim.
+    /// A repair that blocks readers has fenced all its chains, and then stalled or failed in its trim.
     Untrimmed,
     /// A repair that blocks readers has fenced all its chains, but some perhaps on one copy. That is enough for readers.
     /// Such a fence can be lost with its drive, so the next writer waits for another.
@@ -57,6 +57,9 @@ pub enum JobError {
     /// A frozen chunk cannot be copied because a block is lost, but it has no bytes to trim. So the file can have an
     /// owner, who may replace that block.
     LostBlock,
+    /// The file's chains are fenced, but its last chunk can be neither trimmed nor copied, because a block is lost. The
+    /// file can have an owner, who may replace that block but must not grow the file.
+    Untrimmable,
     /// A drive of one of the chains is full.
     NoSpace,
     /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
@@ -84,7 +87,7 @@ pub struct Jobs {
     gathered: BTreeMap<InodeId, BTreeSet<u64>>,
     /// Why a job has just failed. It is kept only while the calls that waited for the job are attempted
     /// again.
-    failure: Option<(InodeId, Error)>,
+    failure: Option<(InodeId, JobError)>,
     /// The chains that a suspect file's last repair could not fence. Its chunks on other chains can be read.
     pub unfenced: BTreeMap<InodeId, BTreeSet<ChainId>>,
 }
@@ -115,7 +118,8 @@ impl Jobs {
     }
 
     pub fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
-        self.failure.filter(|(failed, _)| *failed == inode).map_or(Ok(()), |(_, error)| Err(error))
+        let failure = self.failure.as_ref().filter(|(failed, _)| *failed == inode);
+        failure.and_then(|(_, error)| reported(error)).map_or(Ok(()), Err)
     }
 
     pub fn has_gathered(&self) -> bool {
@@ -146,6 +150,11 @@ impl Volume {
                     self.add_taint(inode, Taint::DirtyTail);
                 }
             }
+            (_, Err(JobError::Untrimmable)) => {
+                self.finish_proposal(inode, true);
+                self.set_needs_fence(inode, true);
+                self.change(Change::WriteEpoch { inode, write_epoch: None });
+            }
             (Running::Repair, Err(error @ (JobError::Untrimmed | JobError::FencedOneCopy))) => {
                 self.set_needs_fence(inode, *error == JobError::FencedOneCopy);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
@@ -165,8 +174,7 @@ impl Volume {
             }
             (Running::Copy { .. }, Err(_)) => self.cleanup.request_sweep(inode),
         }
-        self.jobs.failure =
-            result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
+        self.jobs.failure = result.err().filter(|_| was_awaited).map(|error| (inode, error));
         self.end_write_epoch_if_over(inode);
         self.waiters.wake(inode);
         self.run();
@@ -210,6 +218,7 @@ impl Volume {
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
         let needs_fence = self.tree.inodes[&inode].record.is_restored();
         if intolerable == Taint::DirtyTail && needs_fence && self.tree.taint(inode) == Taint::Clean {
+            self.jobs.last_failure(inode)?;
             self.set_needs_fence(inode, false);
             self.add_taint(inode, Taint::Suspect);
         }
@@ -220,6 +229,13 @@ impl Volume {
         self.stop_writers(inode, None)?;
         self.start_repair(inode);
         if self.jobs.is_busy(inode) { Err(self.waiters.block(inode)) } else { Ok(()) }
+    }
+
+    /// Whether the file's repair has just ended as [`JobError::Untrimmable`], so that it may get an owner as it is.
+    pub(super) fn may_keep_dirty_tail(&self, inode: InodeId) -> bool {
+        self.jobs.failure == Some((inode, JobError::Untrimmable))
+            && !self.tree.write_epochs.contains_key(&inode)
+            && self.tree.format_level.allows(Feature::OwnedDirtyTails)
     }
 
     /// The chains that still lack a fence, if the file is suspect and can be read elsewhere.
@@ -269,7 +285,8 @@ impl Volume {
         self.start(inode, epoch, Work::Repair { fence, trim }, Running::Repair);
     }
 
-    /// Records whether all the file's chains must be fenced before its next write, as after a restore.
+    /// Records whether all the file's chains must be fenced, and its tail trimmed, before its next write, as after a
+    /// restore.
     fn set_needs_fence(&mut self, inode: InodeId, needs_fence: bool) {
         if self.tree.inodes.get(&inode).is_some_and(|file| file.record.is_restored() != needs_fence) {
             self.update(inode, |record| record.set_detail(needs_fence, record.lost()));
@@ -313,17 +330,17 @@ impl Volume {
                 self.cleanup.request_sweep(inode);
                 if appends > 0 {
                     self.add_taint(inode, Taint::DirtyTail);
-                    reported(error).inspect(|&error| self.lose_backlog(inode, error));
+                    reported(&error).inspect(|&error| self.lose_backlog(inode, error));
                 }
             }
         }
     }
 }
 
-fn reported(error: JobError) -> Option<Error> {
+fn reported(error: &JobError) -> Option<Error> {
     match error {
         JobError::Stalled | JobError::Unfenced(_) | JobError::Untrimmed | JobError::FencedOneCopy => None,
         JobError::NoSpace => Some(Error::NoSpace),
-        JobError::Damaged | JobError::LostBlock => Some(Error::Damaged),
+        JobError::Damaged | JobError::LostBlock | JobError::Untrimmable => Some(Error::Damaged),
     }
 }

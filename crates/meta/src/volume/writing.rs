@@ -7,7 +7,8 @@
 //! them itself.
 //!
 //! Whatever may leave bytes where none belong taints the write epoch: a truncation, a failed append, a writer
-//! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes.
+//! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes. If a lost
+//! block keeps it from clearing them, the file may have an owner who cannot grow it, and each later writer tries again.
 //!
 //! A frozen chunk is never patched. An owner replaces it with a copy, and so does a repair. A shared write epoch has no
 //! frozen chunk from the end of the file on, and a shared writer that meets one elsewhere must become the owner.

@@ -146,6 +146,10 @@ pub struct InodeInfo {
     /// False holds until a [`Notice::QuerySize`] with a higher serial, or until the session expires.
     #[serde(default)]
     pub is_followed: bool,
+    /// With a grant of `Owned`: the last chunk has bytes past the size, which a lost block keeps meta from trimming. The
+    /// owner must not grow the file.
+    #[serde(default)]
+    pub has_dirty_tail: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

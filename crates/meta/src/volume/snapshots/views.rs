@@ -96,6 +96,7 @@ impl Volume {
             has_dropped_writes: false,
             reported_loss: Default::default(),
             is_followed: false,
+            has_dirty_tail: false,
             unsynced: Default::default(),
         })
     }

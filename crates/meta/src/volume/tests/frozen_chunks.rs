@@ -184,3 +184,32 @@ fn backups_that_keep_failing_do_not_take_a_volume_beyond_its_limit_on_chunks() {
     (0..20).for_each(|_| _ = back_up_and_replace(false));
     assert_eq!((0..4).map(|_| back_up_and_replace(true)).last(), Some(usual_limit));
 }
+
+#[test]
+fn a_tail_that_cannot_be_trimmed_stays_dirty_across_owners_and_leaders() {
+    let mut rig = Rig::new();
+    let (inode, ..) = frozen_file(&mut rig);
+    rig.call(A, truncate(inode, CHUNK + 4)).unwrap();
+    let end_job = |rig: &mut Rig, result| {
+        rig.pass(2 * TICK);
+        rig.finish(result);
+    };
+    let own = rig.send(A, acquire(inode, Want::Own));
+    end_job(&mut rig, Err(JobError::Untrimmable));
+    let owner = info(rig.wait(own, 4 * TICK).unwrap());
+    assert!(owner.has_dirty_tail && matches!(mode(&owner), LeaseMode::Owned(_)));
+    rig.call(A, commit(&owner, 10, AfterCommit::Release)).unwrap();
+
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    let growth = rig.send(B, truncate(inode, 2 * CHUNK));
+    end_job(&mut rig, Ok(Layout::default()));
+    end_job(&mut rig, Err(JobError::Untrimmable));
+    assert_eq!(rig.wait(growth, 4 * TICK), Some(Err(Error::Damaged)));
+
+    let own = rig.send(B, acquire(inode, Want::Own));
+    end_job(&mut rig, Ok(Layout::default()));
+    let copy = Place { generation: rig.volume.jobs.generation_of_copy(inode).unwrap(), chain: ChainId(7) };
+    end_job(&mut rig, Ok([Run::single(1, copy)].into_iter().collect()));
+    assert!(!info(rig.wait(own, 4 * TICK).unwrap()).has_dirty_tail);
+}
