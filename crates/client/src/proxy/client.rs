@@ -22,7 +22,8 @@ use super::window::{WINDOW_BYTES, Window};
 use super::{Reader, check_same_user};
 use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
 
-/// A call fails once this many new connections have broken before answering it.
+/// A call fails once this many new connections in a row have broken without answering it. That a proxy is stopping is an
+/// answer too, so a call outlasts any number of proxies that are terminated.
 const MAX_BROKEN_CONNECTIONS: u32 = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -110,7 +111,7 @@ impl ProxyClient {
         let mut broken = 0;
         loop {
             let idle = self.take_idle()?;
-            broken += u32::from(idle.is_none());
+            let is_new = idle.is_none();
             let exchange = |mut connection: Connection| Ok((connection.exchange(request)?, connection));
             match idle.map_or_else(|| self.dial(), Ok).and_then(exchange) {
                 // The proxy has shut its client down, and is about to exit.
@@ -118,6 +119,7 @@ impl ProxyClient {
                     if let Some(idle) = &mut *self.idle.lock() {
                         idle.push(connection);
                     }
+                    broken = 0;
                     interrupt::check()?;
                     std::thread::sleep(RETRY_PAUSE);
                 }
@@ -134,12 +136,17 @@ impl ProxyClient {
                     }
                     return outcome;
                 }
-                Err(error) if broken >= MAX_BROKEN_CONNECTIONS => {
+                // Its proxy may have ended long ago.
+                Err(_) if !is_new => {}
+                Err(error) if broken + 1 >= MAX_BROKEN_CONNECTIONS => {
                     let reason =
                         format!("cannot use this host's read proxy at {}: {error}", self.socket.display());
                     return Err(Error::new(Errno::CONNREFUSED, reason));
                 }
-                Err(_) => std::thread::sleep(RETRY_PAUSE * broken),
+                Err(_) => {
+                    broken += 1;
+                    std::thread::sleep(RETRY_PAUSE * broken);
+                }
             }
         }
     }
