@@ -13,6 +13,6 @@
 
 **Test.** The first passed 300 runs on a starved core. For the second, `a_lock_that_fails_with_its_hosts_lease_excludes_others_only_during_the_call` in `testing/races/src/check/tests.rs`.
 
-A third test, `a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported_them`, failed in 15 of 40 runs on two starved cores. It assumed that a slice was buffered, but since
-[only range leases buffer beside another writer](healthy-host-hears-of-another-hosts-loss.md) the write can be durable at once. It now writes four slices. Each must be whole or give `EIO`, and at least one must give `EIO`.
-When starved as badly, it still failed in 5 of 24 runs, because none of the four was buffered.
+A third test, `a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported_them`, failed in 15 of 40 runs on two starved cores. It assumed that its writer died with a slice in its memory.
+But meta recalls the range leases of a writer that has been alone for 2 s, and a client publishes by itself after 1 to 5 s. Now another host keeps writing the file, and each writer dies as soon as its writes have returned.
+On two starved cores it passed 12 runs of 12, where the version before failed 3 of 4.

@@ -35,6 +35,24 @@ fn write_slice(writer: &Client, other: &Client, name: &str, bytes: &[u8]) -> Fil
     first
 }
 
+/// The writer dies with a slice in its memory. Meta recalls the range leases of a writer that is alone, so `other` keeps
+/// writing until then.
+fn lose_slice(writer: Client, other: &Client, name: &str) {
+    let (first, bytes) = (File::open(other, name), pattern(1, 3 * MIB));
+    first.write(0, b"first");
+    first.sync();
+    let slice = File::open(&writer, name);
+    std::thread::scope(|scope| {
+        let dying = scope.spawn(move || {
+            slice.write(CHUNK, &bytes);
+            drop((writer, slice));
+        });
+        while !dying.is_finished() {
+            first.write(0, b"first");
+        }
+    });
+}
+
 #[test]
 fn a_sync_a_rename_and_a_link_make_another_hosts_writes_durable() {
     let cluster = Cluster::up();
@@ -90,29 +108,19 @@ fn a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported
         file.sync();
     }
     [&resumed, &emptied].iter().for_each(|file| file.write(6, b" and lost"));
-    // On a busy machine the writer may get no range lease, and then its write is durable at once.
-    let (slices, bytes) = (["slice-0", "slice-1", "slice-2", "slice-3"], pattern(1, 3 * MIB));
-    for name in slices {
-        write_slice(&writer, &other, name, &bytes);
-    }
     let emptied_inode = emptied.inode;
+    // A host that lived on would soon publish its writes by itself.
     drop((writer, synced, resumed, emptied));
+    lose_slice(cluster.client(), &other, "slice");
 
     // Another call finds the loss first, and the leader that knew of it dies.
     assert_eq!(load(&other, "resumed"), b"synced");
     cluster.kill(Kind::Meta.node(0)).unwrap();
     cluster.start(Kind::Meta.node(0)).unwrap();
-    let reports_a_loss = |name: &str| {
+    for name in ["resumed", "slice"] {
         let calls = [rename, link, sync, sync, link, rename].map(|call| errno(call(&other, name)));
-        if name != "resumed" && calls[0].is_none() {
-            assert_same(load(&other, &format!("{name}.done")).get(CHUNK..).unwrap_or_default(), &bytes);
-            return false;
-        }
         assert_eq!(calls, [EIO, EIO, EIO, None, None, None], "{name}");
-        true
-    };
-    assert!(reports_a_loss("resumed"));
-    assert!(slices.map(reports_a_loss).contains(&true), "no slice was buffered");
+    }
     other.setattr(emptied_inode, None, AttributeChanges { size: Some(0), ..Default::default() }).unwrap();
     for name in ["synced", "emptied"] {
         assert_eq!([sync, rename].map(|call| errno(call(&other, name))), [None, None], "{name}");
