@@ -11,16 +11,17 @@ locks, and every read of a lost write was discarded. In the races, any earlier w
 Only an unsynced write excuses a failed read. The model test of snapshots has its 150 steps and its new reader again, and a large append behind a lost one
 has a test again.
 Zeros and failed pages in chaos's mapped files of fixed size are judged, and no longer replaced by a `pread`. While a host's write is in doubt, the races check every other write that it reads.
-Their [search](../races.md) decides all but about four rounds in a thousand, and not all but a few in a hundred. None of this uncovered a bug.
+Their [search](../races.md) decides all but about four rounds in a thousand, and not all but a few in a hundred. In most rounds, a thread that will not write opens the file only to read, so that another host's owner buffers beside it.
+Meta's simulation and its fuzzer report descriptors for writing. The simulation checks that no owner buffers beside one, or unknown to meta, and caught each of four mistakes that we planted by hand. None of this uncovered a bug.
 
 **What remains.**
 
 - While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
-- The races open every file for writing, so an owner there seldom buffers [beside another host's descriptor](healthy-host-hears-of-another-hosts-loss.md). Meta's simulation and the fuzzers never report such a descriptor.
+- The races let a healthy host's sync report a frail host's loss even if it had the file [open for writing](healthy-host-hears-of-another-hosts-loss.md). Meta's simulation checks that rule.
 - In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
 - CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
 - CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.
 
 **Test.** `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs` is expected to fail. For the fixes, the test before it and
 `many_concurrent_changes_that_are_seen_late_or_never_get_a_verdict` there, `a_short_silence_excuses_no_error` and `a_woken_host_must_not_read_its_old_buffer` in
-`testing/chaos`, and `a_large_append_does_not_follow_one_that_is_lost` in `crates/catena/tests/files/leases.rs`.
+`testing/chaos`, `no_owner_buffers_unknown_to_meta_or_beside_another_clients_descriptor` in meta's simulation, and `a_large_append_does_not_follow_one_that_is_lost` in `crates/catena/tests/files/leases.rs`.

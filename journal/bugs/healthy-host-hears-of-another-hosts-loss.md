@@ -17,7 +17,7 @@ A host with a cached or owned lease reports in the release of that lease, so a f
 One request and two fields are new in protocol 8.
 
 **Still open.** The error stays for writes that were buffered while the healthy host had no descriptor for writing, because silent loss is worse. A `rename`, or a descriptor that is opened later, gives meta no warning.
-For a second after a copy of its only such descriptor is closed, a host does not count either.
+For a second after a copy of its only such descriptor is closed, a host does not count either. Nor does it after a meta failover or the end of its lease, until it has joined again.
 It also stays for a slice under a range lease. Without those a checkpoint to one file [took three times as long](../range-leases.md), and one that lacks a dead host's slice is of no use to the others.
 A log's next writer gets the error too, [once](new-appenders-sync-hid-lost-appends.md), if the dead host had the log to itself.
 

@@ -1,6 +1,6 @@
 //! Hostile clients of one volume's leader, with commits, jobs, silences and failovers between their requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -74,6 +74,8 @@ enum Step {
     /// The client's present session names the second client's as its predecessor, with or without its floor.
     Inherit(u8, u8, bool),
     TrimDirtyTails,
+    /// Opens a file for writing, or closes it. While it is open, the client reports it whenever it obliges or reclaims.
+    SetWriter(u8, InodeId, bool),
 }
 
 #[derive(Deserialize)]
@@ -127,6 +129,8 @@ struct Peer {
     /// Direct records that are ordered and have no final answer, each with its newest placement.
     direct: Vec<(PendingAppend, Option<Serial>)>,
     ranges: Vec<(InodeId, Epoch, Range<u64>)>,
+    open_for_writing: BTreeSet<InodeId>,
+    reports: u64,
 }
 
 struct Rig<'a> {
@@ -204,6 +208,18 @@ fn new_inode(kind: Kind) -> NewInode {
 }
 
 impl Peer {
+    /// Zero unless the file is open for writing.
+    fn writer_report(&mut self, inode: InodeId) -> u64 {
+        self.reports += 1;
+        if self.open_for_writing.contains(&inode) { self.reports } else { 0 }
+    }
+
+    fn claim_as_writer(&mut self, inode: InodeId) -> Claim {
+        let (serial, mode, writer_report) = (self.joined, LeaseMode::None, self.writer_report(inode));
+        let [names, locked, is_appender, follows] = [false; 4];
+        Claim { inode, serial, names, mode, locked, is_appender, follows, writer_report }
+    }
+
     /// Keeps what the later steps of a direct append or a range lease must repeat.
     fn follow(&mut self, call: Call, response: &Response) {
         match (call.operation, response) {
@@ -307,7 +323,10 @@ impl Rig<'_> {
             Step::Rejoin(client, claims, appends) => self.rejoin(client, claims, appends),
             Step::Reclaim(client) => {
                 let appends = self.peer(client).direct.iter().map(|(record, _)| record.clone()).collect();
-                self.rejoin(client, vec![], appends);
+                let peer = self.peer(client);
+                let open = peer.open_for_writing.clone();
+                let claims = open.into_iter().map(|inode| peer.claim_as_writer(inode)).collect();
+                self.rejoin(client, claims, appends);
             }
             Step::Oblige(client) => self.oblige(client),
             Step::Pass(ticks) => (0..ticks % 16).for_each(|_| {
@@ -381,6 +400,16 @@ impl Rig<'_> {
                 self.post(Some(client), Request::Join(join));
             }
             Step::TrimDirtyTails => self.volume.trim_dirty_tails(),
+            Step::SetWriter(client, inode, is_writer) => {
+                let (want, unsynced) = (Want::Name, Unsynced::Nothing);
+                self.complete(client, Operation::Acquire { inode, want, unsynced });
+                let peer = self.peer(client);
+                peer.open_for_writing.remove(&inode);
+                peer.open_for_writing.extend(is_writer.then_some(inode));
+                peer.reports += 1;
+                let report = peer.reports;
+                self.call(client, None, vec![], Operation::SetWriter { inode, is_writer, report });
+            }
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
                 self.term += 1;
@@ -558,7 +587,7 @@ impl Rig<'_> {
                         forget,
                         abandon: false,
                         follows: false,
-                        writer_report: 0,
+                        writer_report: self.peer(client).writer_report(inode),
                     };
                     (vec![release], Operation::Release)
                 }

@@ -74,6 +74,7 @@ pub struct Opening {
     pub exclusive: bool,
     pub truncate: bool,
     pub sync: bool,
+    pub read_only: bool,
 }
 
 /// Those from `Close` on are about the file that the thread has open.

@@ -42,6 +42,13 @@ enum Kind {
     Link,
 }
 
+impl Kind {
+    fn needs_to_write(self) -> bool {
+        use Kind::{Allocate, Append, Extend, Lock, Overwrite, Punch, Truncate};
+        matches!(self, Overwrite | Extend | Append | Truncate | Allocate | Punch | Lock)
+    }
+}
+
 /// Each with its weight.
 const CHANGES: &[(Kind, u32)] = &[
     (Kind::Overwrite, 10),
@@ -113,6 +120,8 @@ pub struct Setting {
     has_one_writer: bool,
     /// Threads take locks, whatever else they do.
     has_frail_holder: bool,
+    /// The chance that a thread which will not write opens the file only to read.
+    read_only_chance: f64,
     /// Roughly where the file ends, which is where calls should meet.
     end: AtomicUsize,
     last_cell: AtomicU32,
@@ -153,6 +162,7 @@ impl Setting {
             is_staggered: is_slow || random.random_bool(0.2),
             has_one_writer: random.random_bool(0.15),
             has_frail_holder: is_slow && focus.calls.is_empty() && random.random(),
+            read_only_chance: *[0.0, 0.7, 1.0, 1.0].choose(random).expect("there are chances"),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),
         }
@@ -236,12 +246,16 @@ impl<'a> Script<'a> {
         let create = has(Kind::Create) && self.random.random_bool(0.6);
         // An `open` that fails does not say which file it may have emptied.
         let may_truncate = has(Kind::Truncate) && self.setting.geometry.origin == 0 && !self.is_frail;
-        let opening = Opening {
+        let mut opening = Opening {
             create,
             exclusive: create && self.random.random_bool(0.3),
             truncate: may_truncate && self.random.random_bool(0.2),
             sync: self.random.random_bool(0.1),
+            read_only: false,
         };
+        // Beside another host's descriptor for writing, an owner buffers nothing.
+        let writes = opening.truncate || self.kinds.iter().any(|kind| kind.needs_to_write());
+        opening.read_only = !writes && self.random.random_bool(self.setting.read_only_chance);
         let has_other_names = has(Kind::Create) || has(Kind::Rename) || has(Kind::Link);
         Request::Open(if has_other_names && !is_first { self.name() } else { NAMES[0] }, opening)
     }

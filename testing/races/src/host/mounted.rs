@@ -57,7 +57,7 @@ impl Directory {
 
 impl Folder for Directory {
     fn open(&self, name: &str, opening: Opening) -> Result<Box<dyn File>> {
-        let mut flags = OFlags::RDWR | OFlags::CLOEXEC;
+        let mut flags = OFlags::CLOEXEC | if opening.read_only { OFlags::RDONLY } else { OFlags::RDWR };
         flags.set(OFlags::CREATE, opening.create);
         flags.set(OFlags::EXCL, opening.exclusive);
         flags.set(OFlags::TRUNC, opening.truncate);

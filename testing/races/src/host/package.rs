@@ -99,6 +99,7 @@ impl Folder for Directory {
             Opening { create: true, truncate: true, .. } => "w+b",
             // The package's `pwrite` keeps to its offset in this mode too.
             Opening { create: true, .. } => "a+b",
+            Opening { read_only: true, .. } => "rb",
             Opening { truncate: false, .. } => "r+b",
             _ => return unsupported(),
         };

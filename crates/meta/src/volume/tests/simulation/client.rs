@@ -1,6 +1,7 @@
 //! The smallest client that keeps its side of the protocol, written from the protocol's description.
 
 pub mod appends;
+pub mod descriptors;
 pub mod ranges;
 mod restart;
 pub mod snapshots;
@@ -11,6 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::{Moment, Place};
 
+use self::descriptors::Descriptors;
 use self::ranges::Ranges;
 use super::chains::Contents;
 use super::closes::Closes;
@@ -84,6 +86,7 @@ pub struct Client {
     root: Directory,
     pub closes: Closes,
     ranges: Ranges,
+    descriptors: Descriptors,
     log: Option<InodeId>,
     writing: Option<Writing>,
     /// By the sequence number of the call that orders each.
@@ -125,6 +128,7 @@ impl Client {
             root: Directory::default(),
             closes: Closes::default(),
             ranges: Ranges::default(),
+            descriptors: Descriptors::default(),
             log: None,
             writing: None,
             direct_appends: BTreeMap::new(),
@@ -482,7 +486,8 @@ impl Client {
         self.call(vec![release], Operation::Release);
     }
 
-    fn call(&mut self, releases: Vec<Release>, operation: Operation) {
+    fn call(&mut self, mut releases: Vec<Release>, operation: Operation) {
+        self.descriptors.sending(&mut releases, &operation);
         self.sequence += 1;
         let call = Call {
             client: self.id,
@@ -515,7 +520,7 @@ impl Client {
             return;
         }
         let claim = |(&inode, known): (&InodeId, &Known)| {
-            known.held.then_some(Claim {
+            known.held.then(|| Claim {
                 inode,
                 serial: known.seen,
                 names: known.names.is_some(),
@@ -523,7 +528,7 @@ impl Client {
                 locked: false,
                 is_appender: false,
                 follows: false,
-                writer_report: 0,
+                writer_report: self.descriptors.report(inode),
             })
         };
         let listed = |kept: &PendingAppend| {
@@ -571,6 +576,7 @@ impl Client {
             (Request::Call(call), response) => {
                 self.closes.answered(&call.operation, &response, self.began[&call.sequence]);
                 self.ranges.note_answer(&call.operation, &response, self.began[&call.sequence]);
+                self.descriptors.answered(&call, &response);
                 self.note_appends(&call, &response);
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
@@ -756,6 +762,7 @@ impl Client {
             }
             // `World::check_dropped_writes` checks that a writer of the file has been lost.
             (Operation::Rename { .. } | Operation::Link { .. }, Err(Error::DroppedWrites)) => {}
+            (Operation::ResumeWriting { .. }, Err(Error::Recalled)) => {}
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }
     }

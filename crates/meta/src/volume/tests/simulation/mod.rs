@@ -1,6 +1,7 @@
 //! Clients that follow the protocol, against the production volume and log, under seeded faults: messages
 //! that are delayed, doubled and lost; clients that freeze; leaders that die between the batches of a commit;
-//! chunk writes that land long after their writer was given up on. Further seeds also restart clients, or take snapshots.
+//! chunk writes that land long after their writer was given up on. Further seeds also restart clients, take snapshots,
+//! or keep files open for writing.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
 //! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
@@ -54,6 +55,8 @@ enum Extra {
     Nothing,
     Restarts,
     Snapshots,
+    /// With restarts too.
+    Descriptors,
 }
 
 struct World {
@@ -115,6 +118,10 @@ impl World {
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
             _ if self.extra == Extra::Restarts && self.fault(150) => self.restart(client),
+            _ if self.extra == Extra::Descriptors && self.fault(1000) => self.restart(client),
+            _ if self.extra == Extra::Descriptors && self.is_awake(client) && self.fault(15) => {
+                self.clients[client].use_descriptors(self.now.moment);
+            }
             _ if self.extra == Extra::Snapshots
                 && self.is_awake(client)
                 && self.random.random_ratio(1, 150) =>
@@ -250,7 +257,7 @@ impl World {
     }
 
     fn ask(&mut self, client: Option<usize>, request: Request) {
-        if self.extra == Extra::Snapshots {
+        if self.extra == Extra::Snapshots || self.extra == Extra::Descriptors && self.clients.len() != 3 {
             self.volume.raise_format_level(FormatLevel::NEWEST);
         }
         self.note_lost_writers();
@@ -322,6 +329,7 @@ impl World {
         let tree = self.standby.tree();
         self.chains.check(tree);
         self.images.check(tree, &self.chains, &mut self.clients[0]);
+        client::descriptors::check(&self.clients, &self.volume, tree, self.now.moment);
         for client in &mut self.clients {
             client.check(tree, &self.chains, self.now.moment);
         }
@@ -372,6 +380,11 @@ fn no_client_is_misled_when_clients_restart_and_take_over_their_sessions() {
 #[test]
 fn a_snapshot_holds_what_had_returned_and_never_changes() {
     run_seeds(100, Extra::Snapshots);
+}
+
+#[test]
+fn no_owner_buffers_unknown_to_meta_or_beside_another_clients_descriptor() {
+    run_seeds(200, Extra::Descriptors);
 }
 
 fn run_seeds(default_count: u64, extra: Extra) {

@@ -25,6 +25,7 @@ impl Client {
             step: self.step,
             closes: std::mem::take(&mut self.closes),
             ranges: std::mem::take(&mut self.ranges),
+            descriptors: self.descriptors.inherited(),
             appended: std::mem::take(&mut self.appended),
             looks: std::mem::take(&mut self.looks),
             ..Self::new(self.index, self.random.random(), 0)
