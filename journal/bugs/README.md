@@ -9,6 +9,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
+| [A hidden caller's second truncate within a second fails](hidden-caller-cannot-truncate-twice.md) | broken promise |
+| [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed

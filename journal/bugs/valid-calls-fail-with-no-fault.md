@@ -27,6 +27,9 @@ A hidden caller's `read` that stalls for over 5 s can also give `EINTR`, if as m
 The mount cannot tell it from [a read into those pages](read-into-a-mapping-loses-the-bytes.md), whose bytes would be lost.
 `test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file` in `testing/regressions/test_mapped_stores.py` is expected to fail.
 
+A hidden caller's write that lies past the end, because another host has truncated the file, can be refused once too. The previous release accepted it, and so [misplaced appends](hidden-append-landed-in-the-wrong-place.md).
+Programs that use C's `stdio` do not repeat the call, so give `O_APPEND` (`>>`) to a log that another host empties.
+
 A process that uses both `io_submit` and io_uring gets `EINTR` once for an io_uring append with `O_DIRECT`, if another host has changed the size. The previous release accepted that call.
 The request might instead come from an `io_submit` that has returned, and guessing [appended the wrong write](noappend-write-is-appended.md). This case has no test of its own.
 

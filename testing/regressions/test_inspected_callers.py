@@ -10,6 +10,7 @@ import signal
 import struct
 import threading
 import time
+import urllib.request
 from ctypes import c_long
 
 import pytest
@@ -490,6 +491,21 @@ def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused
         outcome = write_through_ring(lab, descriptor, b"X", offset, RWF_NOAPPEND, reused)
     found = read_file(there)
     expect((outcome, found) == (1, old[:offset] + b"X" + old[offset + 1 :]), f"{outcome} left {found}")
+
+
+@known_issue("ring-repeats-a-refused-write", sometimes=True)
+def test_a_refused_write_through_a_ring_is_not_sent_again_and_again(lab):
+    require_flags(RWF_NOAPPEND)
+    lab.up(mounts=1, hidden_callers=True)
+    path = lab.path(0, "file")
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+    write = in_thread(write_through_ring, lab, descriptor, b"X", 100, RWF_NOAPPEND, "vector")
+    # This write's submission waits for the mount, which must therefore not stay stopped.
+    wait_until(lambda: lab.signal(signal.SIGCONT, "mount-0") or write.has_ended(0.2), "the write ends")
+    assert (write.result(), read_file(path)) in [(-errno.EOPNOTSUPP, b""), (1, bytes(100) + b"X")]
+    with urllib.request.urlopen(f"http://{lab.flag('mount-0', '--metrics-listen')}/metrics") as reply:
+        writes = int(reply.read().split(b'catena_mount_call_seconds_count{kind="write"}')[1].split()[0])
+    expect(writes <= 2, f"the mount served the write {writes} times")
 
 
 @known_issue("noappend-write-is-appended", sometimes=True)

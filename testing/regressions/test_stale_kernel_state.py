@@ -779,6 +779,17 @@ def test_a_hidden_callers_valid_call_succeeds(lab, call, access):
     expect(isinstance(outcome, int), f"{call} gives {outcome!r}")
 
 
+@known_issue("hidden-caller-cannot-truncate-twice", sometimes=True)
+def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("log")
+    log = os.open(there, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    for turn in range(10):
+        os.write(log, b"record")
+        done = lab.run("truncate", "--size=0", here, check=False)
+        expect(done.status == 0, f"turn {turn} gives {done.stderr}")
+
+
 def test_a_store_over_another_hosts_synced_write_succeeds(lab):
     lab.up()
     for number in range(10):
