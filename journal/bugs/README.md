@@ -106,6 +106,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
 | [A sync missed the loss of appends that had outlasted their writer's lease](sync-missed-appends-that-outlasted-their-lease.md) | lost data |
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
+| [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
 | [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |

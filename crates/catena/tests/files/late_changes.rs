@@ -221,3 +221,35 @@ fn a_large_append_that_is_killed_on_its_way_to_the_chains_is_withdrawn() {
     [&new, &old].iter().for_each(|file| file.sync());
     assert_same(&new.read(SIZE, MIB), b"latelate");
 }
+
+/// The kernel writes no page back during a truncate, so the stores in those pages would land over the other host's write.
+#[test]
+fn a_truncate_just_after_a_punch_keeps_other_writers_out_until_the_pages_have_been_dropped() {
+    let cluster = Cluster::up();
+    let [mapper, writer] = cluster.clients();
+    store(&mapper, "file", &pattern(1, 2 * CHUNK));
+    let (theirs, ours) = (File::open(&writer, "file"), File::open(&mapper, "file"));
+    let (finish_drop, until_finished) = std::sync::mpsc::channel::<()>();
+    let until_finished = std::sync::Mutex::new(until_finished);
+    mapper.on_stale_pages(move |_| _ = until_finished.lock().unwrap().recv());
+    mapper.page_lease(ours.handle, 4096).unwrap().acquire().unwrap();
+    let punch = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    mapper.fallocate(ours.handle, CHUNK as u64, CHUNK as u64, punch).unwrap();
+
+    let shorten = AttributeChanges { size: Some(2 * CHUNK as u64 - 1), ..Default::default() };
+    std::thread::scope(|scope| {
+        let write = mapper.while_truncating(ours.inode, || {
+            let write = scope.spawn(|| theirs.write(0, b"later"));
+            settle(200);
+            mapper.setattr(ours.inode, Some(ours.handle), shorten).unwrap();
+            settle(200);
+            write
+        });
+        let is_early = write.is_finished();
+        drop(finish_drop);
+        assert!(!is_early, "the write returned while the pages were still there");
+    });
+    assert_eq!(ours.read(0, 5), b"later");
+    assert_eq!(ours.read(CHUNK, 5), [0; 5]);
+    assert_eq!(mapper.getattr(ours.inode).unwrap().allocated_bytes, CHUNK as u64);
+}

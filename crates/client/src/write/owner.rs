@@ -284,12 +284,17 @@ impl Core {
             let owner = state.owner.as_mut().expect("drained");
             let (has_writes_at_risk, commit) =
                 (owner.has_writes_at_risk(), owner.seal(inode.id, &attributes, then));
-            let then = commit.after;
+            // If meta unbinds chunks, our layout is out of date. The cached lease then only keeps other writers out.
+            let (then, keeps_layout) = (commit.after, commit.emptied.is_empty());
             state.committing_epoch = Some(commit.epoch);
             let (layout, lease_generation) = (state.end_mode(), state.lease_generation);
             match send_commit(inode, state, commit) {
                 // A change of leader in between has raised the lease generation.
-                Ok(()) if then == AfterCommit::Cache && state.lease_generation == lease_generation => {
+                Ok(())
+                    if then == AfterCommit::Cache
+                        && keeps_layout
+                        && state.lease_generation == lease_generation =>
+                {
                     (state.mode, state.layout) = (LeaseMode::Cached, layout)
                 }
                 Ok(()) => {}

@@ -145,12 +145,7 @@ impl Owner {
             modified,
             bound,
             discarded,
-            // A cached layout would name chunks that are being deleted.
-            after: if then == AfterCommit::Cache && !emptied.is_empty() {
-                AfterCommit::Release
-            } else {
-                then
-            },
+            after: then,
             emptied,
         }
     }

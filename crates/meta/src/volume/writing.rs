@@ -228,7 +228,7 @@ impl Volume {
         });
         self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
         self.spend_preallocation(inode, self.tree.totals.retained_bytes.saturating_sub(retained_bytes));
-        if then == AfterCommit::Release {
+        if matches!(then, AfterCommit::Release | AfterCommit::Cache) {
             self.unbind_emptied(inode, &commit.emptied);
         }
         match then {
