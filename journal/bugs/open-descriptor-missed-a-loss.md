@@ -8,10 +8,10 @@ The coordinator's `fsync` and `rename` then succeeded if its mount had been upgr
 **Cause.** A handle reports every loss that is later than the one it knew of when it was opened. A successor did not get that number, and assumed that the handle knew of all.
 A Python file synced through a new handle, which did too.
 
-**Fix.** The number is saved in the recovery table. After a report it is saved only at the next sync or at an upgrade, so that a sync which is served again after a crash fails again.
+**Fix.** The number is saved in the recovery table. After a report it is saved only [once the kernel has the answer](second-sync-and-a-crash-hid-a-loss.md), so that a sync which is served again after a crash fails again.
 A Python file keeps its number, and gives it to whichever handle syncs.
 
-**Cost.** After a crash, a descriptor can report its last loss once more. One that the previous release opened, in a mount or in a read proxy, can report an earlier loss once.
+**Cost.** After a crash just behind its report, a descriptor can report that loss once more. One that the previous release opened, in a mount or in a read proxy, can report an earlier loss once.
 There is one new recovery record, and one new request to the read proxy.
 
 **Test.** `test_a_descriptor_hears_of_a_loss_although_its_mounts_process_is_replaced` and `test_a_python_file_hears_of_a_loss_that_another_host_has_reported` in `testing/regressions/test_write_guarantees.py`.

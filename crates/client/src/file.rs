@@ -103,6 +103,12 @@ impl Client {
         self.sync_file(handle, true, self.core.handles.get(handle)?.options.write || may_write())
     }
 
+    /// Call once the failure of the handle's sync has reached the program. Until then a successor reports the same loss,
+    /// because it may have to serve that sync again.
+    pub fn confirm_report(&self, handle: Handle) {
+        self.core.handles.get(handle).iter().for_each(|file| self.core.handles.save_known_loss(file));
+    }
+
     /// The latest loss of any client's writes that the handle's syncs need not report.
     pub fn known_loss(&self, handle: Handle) -> Result<Serial> {
         Ok(*self.core.handles.get(handle)?.known_loss.lock())
@@ -121,7 +127,6 @@ impl Client {
 
     fn sync_file(&self, handle: Handle, covers_others: bool, clears_loss: bool) -> Result<()> {
         let file = self.core.handles.get(handle)?;
-        self.core.handles.save_known_loss(&file);
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.

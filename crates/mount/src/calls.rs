@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use catena_client::Interrupt;
+use catena_client::{Handle, Interrupt};
 use parking_lot::Mutex;
 
 use crate::fuse::abi::{InHeader, opcode};
@@ -64,6 +64,8 @@ pub struct Call<'calls> {
     pub interrupt: Interrupt,
     /// It is a wait for a lock that began during a handover. It gets the lock only if that is free.
     pub must_not_wait: bool,
+    /// It is an `fsync` of this handle.
+    pub synced: Option<Handle>,
 }
 
 impl Calls {
@@ -84,7 +86,13 @@ impl Calls {
             suspended_by,
         };
         table.entries.insert(header.unique, entry);
-        Some(Call { calls: self, unique: header.unique, interrupt, must_not_wait: suspended_by.is_some() })
+        Some(Call {
+            calls: self,
+            unique: header.unique,
+            interrupt,
+            must_not_wait: suspended_by.is_some(),
+            synced: None,
+        })
     }
 
     /// Follows a request whose caller has a signal until it ends or is cancelled: the kernel reports only

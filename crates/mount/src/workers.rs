@@ -336,7 +336,10 @@ impl Workers {
         match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
-            Err(errno) => self.fail(header, errno),
+            Err(errno) => {
+                self.fail(header, errno);
+                call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
+            }
         }
         None
     }

@@ -324,3 +324,20 @@ fn every_volume_is_taken_over(cluster: &Cluster, other: &Client) {
     other.lock(theirs, LOCK, false).unwrap();
     host.shutdown().unwrap();
 }
+
+#[test]
+fn a_sync_that_is_served_again_reports_its_loss_although_another_has_succeeded_meanwhile() {
+    let cluster = Cluster::up();
+    let (mut host, mut writer) = (Host::new(cluster.config()), Host::new(cluster.config()));
+    store(&host, "file", b"header");
+    let handle = File::open_to_read(&host, "file").handle;
+    writer.written("file", b"lost");
+    writer.restart();
+    // The process dies before it has answered the first of these.
+    assert_eq!([(); 2].map(|()| errno(host.fsync(handle))), [EIO, None]);
+    host.restart();
+    assert_eq!(errno(host.fsync(handle)), EIO);
+    host.confirm_report(handle);
+    host.restart();
+    assert_eq!(errno(host.fsync(handle)), None);
+}

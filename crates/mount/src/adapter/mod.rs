@@ -203,6 +203,14 @@ impl Adapter {
                 let serve = || self.fallocate(node, header, arguments.take()?).map(|()| reply_early(&[]));
                 return self.files.resize(node, serve).map(|()| None);
             }
+            opcode::FSYNC => {
+                let handle = *call.synced.insert(Handle(arguments.take()?));
+                match self.client.fsync_as(handle, || self.may_write(node, header)).errno() {
+                    // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.
+                    Err(Errno::INTR) => return Err(Errno::IO),
+                    outcome => Answer::Small(encode(outcome?)),
+                }
+            }
             opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
@@ -297,13 +305,6 @@ impl Adapter {
                 .create(header, node, arguments.take()?, arguments.name()?)
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
-            // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.
-            opcode::FSYNC => {
-                match client.fsync_as(Handle(arguments.take()?), || self.may_write(node, header)).errno() {
-                    Err(Errno::INTR) => Err(Errno::IO),
-                    outcome => outcome.map(encode),
-                }
-            }
             opcode::SYNCFS => client.sync_all().errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
