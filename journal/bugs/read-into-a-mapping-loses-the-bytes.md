@@ -35,20 +35,26 @@ Refusing every read that overlaps a drop would fail unrelated programs.
 The mount cannot prevent such a drop. In `mm/truncate.c`, `folio_unmap_invalidate` unmaps the page, has it written back (`folio_launder`) and removes it, and never looks at its references.
 In `fs/fuse/file.c`, `fuse_file_mmap` runs `invalidate_inode_pages2(file->f_mapping);` at every `mmap` of a file with `FOPEN_DIRECT_IO`, with no request.
 
-**Reporting the loss was built, and withdrawn.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
-In c9f6bd8a a thread of the mount opened the file through the mount point during each write-back, and spliced those pages into a pipe. A page that had been dropped, and differed
-from its write-back, failed the next sync with `EIO`. The bytes were not put back: nothing says when they arrived, so they could have replaced a later write.
+**Reporting the loss.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
+When a write-back has an unchanged page, a thread of the mount opens the file through the mount point, and *keeps* that write-back's pages and the following ones in a pipe (`mount/src/kernel/kept_pages.rs`).
+A kept page that has been dropped, and differs from its write-back, fails the next sync with `EIO`. The bytes are not put back: nothing says when they arrived, so they could replace a later write.
 
-That gave no false `EIO` and no hang in tests with truncates, punches, copies, crashes and handovers. But the kernel treats the mount's open like anyone else's:
+Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's reads. Without kept pages, 5 runs of 8 lost bytes in silence. With them none did, and 6 gave `EIO`.
 
-- It broke a write lease (`F_SETLEASE`) on the file. So a program's own `msync` sent it `SIGIO`, which killed it unless it had a handler.
-  Only an `O_PATH` open spares a lease, and that cannot splice. FUSE is not told of leases, and `/proc/locks` omits those of hidden callers.
-- Writes beside another host's constant stores took up to a fifth longer.
+A first version (c9f6bd8a) opened the file at every write-back. That broke a write lease (`F_SETLEASE`), so a program's own `msync` sent it `SIGIO`. FUSE is not told of leases,
+so the mount now looks in `/proc/locks` first, which takes about 25 ms. A lease that is taken between that look and the open is still broken, as by any other open.
 
-Every mapping paid for that, and the loss was still silent to loads before the sync, in a punched file, and beyond 32 MiB of write-backs.
-Receiving the write-back itself with `splice` needs no open, and is left to try. Each pipe would have to hold a request of 16 MiB, and a crash between the pipe and the request slot must not leave a caller waiting for ever.
+Keeping takes up to 0.5 s at once, and a twentieth of the time after that. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
+The file stays open for up to 0.2 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
+
+The loss is still silent:
+
+- to loads and reads before the sync;
+- if the program had modified every page of the buffer since its last write-back, or had punched that range while the file was open;
+- beyond that share of the time, or once 32 MiB of later pages have been kept;
+- if the file has a lease, or the mount's process is replaced first;
+- before Linux 6.16, without root, or with the `/proc` of a container, which omits other programs' leases.
 
 **Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.
-`test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop` is expected to fail, and sometimes the hidden caller's case of
-`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.
-`test_a_write_back_breaks_no_file_lease` fails with c9f6bd8a.
+The two `*_is_not_lost_in_silence` tests there show the report, and each has a case that is expected to fail. So is `test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop`, and sometimes the hidden caller's case of
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`. `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

@@ -261,19 +261,37 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     expect(outcomes == [None] * 5, f"the writer and the mappings end with {outcomes}")
 
 
-def test_a_write_back_breaks_no_file_lease(lab):
+@pytest.mark.parametrize("hidden", [False, True])
+def test_a_write_back_breaks_no_file_lease(lab, hidden):
     def store_under_a_lease():
         descriptor = opened(lab.path(0, "file"))
         os.ftruncate(descriptor, PAGE)
         mapping = Mapping(descriptor, PAGE)
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        mapping.store(0, b"x")
-        mapping.sync()
+        for stored in (
+            b"x",
+            b"x",
+        ):  # The second leaves the page unchanged, as a read that has pinned it does.
+            mapping.store(0, stored)
+            mapping.sync()
         return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
 
-    lab.up()
+    lab.up(hidden_callers=hidden)
     outcome = in_process(store_under_a_lease).outcome()
     expect(outcome == fcntl.F_WRLCK, f"the holder of the lease ends with {outcome!r}")
+
+
+def test_a_file_lease_can_be_taken_right_after_a_write_back(lab):
+    lab.up()
+    descriptor = opened(lab.path(0, "file"))
+    os.ftruncate(descriptor, PAGE)
+    mapping = Mapping(descriptor, PAGE)
+    for _ in range(100):
+        mapping.store(0, b"x")
+        mapping.sync()
+        outcome = attempt(fcntl.fcntl, descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        expect(outcome == 0, f"F_SETLEASE gives {outcome}")
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
 def test_an_msync_that_sigterm_cuts_short_does_not_give_eintr(lab):
@@ -514,10 +532,10 @@ def read_into(descriptor, mapping, offset, length, caller):
     return checked(libc.pread(descriptor, mapping.address + offset, length, offset))
 
 
-def start_for(lab, caller):
+def start_for(lab, caller, **options):
     if caller != "visible" and tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16):
         pytest.skip("the kernel drops a page before its write-back has been answered")
-    lab.up(hidden_callers=caller == "hidden")
+    lab.up(hidden_callers=caller == "hidden", **options)
 
 
 def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=False, seconds=1):
@@ -629,20 +647,95 @@ def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(l
     expect(read.outcome() == PAGE, f"the read gives {read.outcome()}")
 
 
-@known_issue("read-into-a-mapping-loses-the-bytes")
-def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab):
-    lab.up(mounts=3)  # The third mount stands for that file system.
+def read_another_file_system_into_a_mapping(lab, prepare=lambda target, array: None):
+    """Has the pages dropped during the read. Returns the mapping, or `None` if the read has failed."""
+    start_for(lab, "elsewhere", mounts=3)  # The third mount stands for that file system.
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(2, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, MIB)
     array = Mapping(target, MIB)
+    prepare(target, array)
     lab.each("pause", *lab.servers())
     read = in_thread(read_into, source, array, 0, MIB, "visible")
     wait_until(lambda: calls_in_progress(lab, "mount-2"), "the read waits")
     in_thread(Mapping, target, PAGE).has_ended(20)
     lab.each("resume", *lab.servers())
-    if read.outcome() == MIB and attempt(array.sync) is None:
+    return array if read.outcome() == MIB else None
+
+
+def expect_the_bytes_or_an_error(lab, array):
+    if array and attempt(array.sync) is None:
         expect(read_file(lab.path(1, "array")) == b"s" * MIB, "the bytes that were read are gone")
+
+
+@pytest.mark.parametrize(
+    "stored, loaded",
+    [
+        (0, 0),
+        (0, MIB),
+        (MIB // 2, 0),
+        # The kernel may write the stores back before the read begins.
+        pytest.param(MIB, 0, marks=known_issue("read-into-a-mapping-loses-the-bytes", sometimes=True)),
+    ],
+)
+def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence(lab, stored, loaded):
+    array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, b"m" * stored))
+    if array:
+        array.load(0, loaded)
+    expect_the_bytes_or_an_error(lab, array)
+
+
+@pytest.mark.parametrize(
+    "hole", [PAGE, pytest.param(MIB, marks=known_issue("read-into-a-mapping-loses-the-bytes"))]
+)
+def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in_silence(lab, hole):
+    def punch(target, _):
+        checked(libc.fallocate(target, PUNCH_AND_KEEP_SIZE, 0, hole))
+
+    expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, punch))
+
+
+@known_issue("read-into-a-mapping-loses-the-bytes")
+def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab):
+    array = read_another_file_system_into_a_mapping(lab)
+    expect(not array or array.load(0, MIB) == b"s" * MIB, "the mapping lacks the bytes that were read")
+
+
+def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
+    array = read_another_file_system_into_a_mapping(lab)
+    write_file(lab.path(1, "array"), bytes(MIB), 0)
+    attempt(array.sync)
+    found = read_file(lab.path(1, "array"))
+    expect(found == bytes(MIB), f"the file has {summary(found)}")
+
+
+@pytest.mark.parametrize("caller", ["visible", "hidden"])
+def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab, caller):
+    start_for(lab, caller)
+    here, there = lab.paths("array")
+    ours, size = opened(here), 4 * PAGE
+    theirs = opened(there)
+    steps = [
+        lambda: None,
+        lambda: Mapping(ours, PAGE).unmap(),
+        lambda: os.pread(theirs, 1, 0),
+        lambda: os.pwrite(theirs, b"t" * size, 0),
+        lambda: os.pwrite(ours, b"w" * size, 0),
+        lambda: os.ftruncate(ours, PAGE + 100),
+        lambda: os.ftruncate(theirs, PAGE + 100),
+        lambda: checked(libc.fallocate(ours, PUNCH_AND_KEEP_SIZE, 100, 2 * PAGE)),
+    ]
+    for index, step in enumerate(steps):
+        for stored in (b"", os.urandom(size)):
+            os.pwrite(ours, os.urandom(size), 0)
+            array = Mapping(ours, size)
+            array.store(0, array.load(0, size))
+            array.sync()
+            array.store(0, stored)
+            step()
+            outcome = attempt(os.fsync, ours)
+            expect(outcome is None, f"after step {index}, fsync gives {outcome}")
+            array.unmap()
 
 
 @pytest.mark.parametrize(

@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_types::{Buffer, Moment};
+use catena_types::{Buffer, InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, SESSION_LEASE, Want};
 use rustix::io::Errno;
 
@@ -177,6 +177,13 @@ impl Client {
             state.mark_unsynced()?;
         }
         waited.map_err(Error::after_partial_change).and_then(|()| file.check_writes(state))
+    }
+
+    /// For bytes that were put into a page after its drop. They count as dropped writes.
+    pub fn record_lost_stores(&self, inode: InodeId) {
+        let Some(inode) = self.core.inodes.get(inode) else { return };
+        let error = Error::io("a read filled a page of a mapping after the kernel had dropped that page");
+        owner::record_dropped_writes(&inode, &mut inode.state.lock(), error);
     }
 }
 

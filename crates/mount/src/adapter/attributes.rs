@@ -97,6 +97,7 @@ impl Adapter {
         } else {
             self.change_if_permitted(node, header, changes)?
         };
+        self.kept_pages.note_truncate(attributes.inode, attributes.size);
         self.nodes.replace_owners(node, &attributes);
         let is_behind = self.files.may_be_shorter_than(node, attributes.size);
         self.files.note_forced_update(node, header.unique, &attributes);

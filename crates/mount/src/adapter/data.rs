@@ -18,6 +18,7 @@ use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, Ope
 use crate::fuse::caller::SystemCall;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{Arguments, Request, caller};
+use crate::kernel::kept_pages::Check;
 use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::read_buffers::BufferDropped;
 use crate::kernel::refusals::WriteId;
@@ -84,6 +85,9 @@ impl Adapter {
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        if !self.client.is_open_for_writing(inode) {
+            self.check_kept_pages(Check::ClosedFile(inode));
+        }
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
         self.mapped.remove_unless(&self.nodes.all(inode), || self.client.is_open(inode));
         outcome
@@ -167,6 +171,7 @@ impl Adapter {
             return read(ReadKind::PageCache);
         }
         let has_dropped = self.device.watch_drops(node);
+        self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         let mut lease = self.client.page_lease(handle, length).errno()?;
         let filled = loop {
@@ -415,13 +420,14 @@ impl Adapter {
             allocate()?;
         } else {
             let zeroed = request.offset..request.offset.saturating_add(request.length);
-            self.files.change_bytes(InodeId(header.node), node, zeroed, || {
+            self.files.change_bytes(InodeId(header.node), node, zeroed.clone(), || {
                 // The range can have more pages than are dropped in the time that a write is given.
                 self.files.drop_pages(InodeId(header.node));
                 allocate()
             })?;
             // The kernel is about to zero parts of pages by itself, which their baselines would not show.
             self.files.drop_pages(InodeId(header.node));
+            self.kept_pages.note_punch(InodeId(header.node), zeroed);
         }
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.files.grow(InodeId(header.node), node, request.offset.saturating_add(request.length));

@@ -18,6 +18,7 @@ mod permissions;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod snapshots;
+mod splices;
 mod truncate;
 mod write_backs;
 
@@ -37,6 +38,7 @@ use self::moves::Mover;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
+use self::splices::Splices;
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
@@ -45,6 +47,7 @@ use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, R
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
+use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::pinned_pages::{PinnedPages, PinnedRead};
@@ -76,6 +79,8 @@ pub struct Adapter {
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
     pinned_pages: Arc<PinnedPages>,
+    kept_pages: KeptPages,
+    splices: Splices,
     retrievals: Retrievals,
     pub write_parts: WriteParts,
     lock_waiters: AtomicUsize,
@@ -137,6 +142,8 @@ impl Adapter {
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             pinned_pages: Arc::default(),
+            kept_pages: KeptPages::default(),
+            splices: Splices::default(),
             retrievals: Retrievals::default(),
             write_parts: WriteParts::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -164,6 +171,9 @@ impl Adapter {
     ) -> Result<Option<Answer>> {
         if request.header.opcode == opcode::NOTIFY_REPLY {
             return self.retrievals.deliver(request).map(|()| None);
+        }
+        if let Some(answer) = self.answer_splice(&request) {
+            return Ok(Some(Answer::Small(answer)));
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
@@ -257,6 +267,11 @@ impl Adapter {
     /// For requests whose answer is always a few bytes.
     fn answer_small(&self, node: u64, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
+        match header.opcode {
+            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
+            opcode::SYNCFS => self.check_kept_pages(Check::All),
+            _ => {}
+        }
         match header.opcode {
             opcode::MKNOD => self.mknod(header, node, arguments.take()?, arguments.name()?),
             opcode::SYMLINK => self.symlink(header, node, arguments.name()?, arguments.name()?),

@@ -8,6 +8,7 @@ use crate::fuse::abi::InHeader;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::{caller, is_linux_at_least};
 use crate::kernel::baselines;
+use crate::kernel::kept_pages::{Check, PIPE_BYTES};
 use crate::kernel::pinned_pages::Unchanged;
 
 /// From this version on, a page stays in the cache until its write-back has been answered.
@@ -18,10 +19,20 @@ impl Adapter {
     pub(super) fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
         let inode = self.nodes.inode(node);
         self.files.read_buffers.note_write_back();
+        self.kept_pages.note_write_back(inode, node, offset..offset.saturating_add(pages.len() as u64));
         let known = self.baselines.of(inode, node, offset, pages.len());
         let unchanged = baselines::find_unchanged(&known, pages, &self.pinned_pages.read_ends());
         let filled = self.hold_for_reads(inode, node, offset, pages, unchanged);
         let pages = filled.as_deref().unwrap_or(pages);
+        if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
+            // Ordinary stores seldom leave a page unchanged, and so seldom pay for this.
+            let mut pieces = pages.chunks(PIPE_BYTES).zip((offset..).step_by(PIPE_BYTES));
+            pieces.try_for_each(|(piece, offset)| {
+                self.keep_pages(node, offset, piece, unchanged.is_any)?;
+                self.check_kept_pages(Check::Surplus);
+                Some(())
+            });
+        }
         let stored = pages.to_vec();
         let merge =
             move |present: &mut [u8], has_rivals| baselines::merge(&known, &stored, present, has_rivals);
@@ -62,6 +73,17 @@ impl Adapter {
             self.files.drop_pages_from(node, offset + pages.len() as u64);
         }
         Some(filled)
+    }
+
+    /// Bytes that a read has put into a dropped page count as dropped writes.
+    pub(super) fn check_kept_pages(&self, check: Check) {
+        if let Check::File(inode) | Check::ClosedFile(inode) = check {
+            self.splices.close(inode);
+        }
+        let is_absent = |node, offset| {
+            self.retrievals.is_absent(&self.device, node, offset, |answer| self.splices.wait(&answer))
+        };
+        self.kept_pages.check(check, is_absent, |inode| self.client.record_lost_stores(inode));
     }
 
     fn may_fill_unseen(&self, read: InHeader, inode: InodeId) -> bool {

@@ -1,7 +1,7 @@
 //! System calls that the mount makes on its own files, for effects that no message to the kernel has. They need root.
 
 use std::collections::HashMap;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,16 +20,32 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Opens a node with `O_PATH`. Unlike a path, a file handle needs no lock that a caller may hold, and reaches a node that
 /// has lost its name. Call on a thread that does nothing else.
 pub fn open_node(mount_point: &Path, node: u64) -> Result<OwnedFd> {
-    // A killed thread still waits for a request that has been read. If it kept `/dev/fuse` open, the mount would hang
-    // instead of ending when both of its processes are killed.
-    // SAFETY: this thread gets a table of descriptors of its own, and uses only those that it opens from here on.
-    check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) })?;
+    close_descriptors_except(None)?;
+    open_by_handle(mount_point, node, libc::O_PATH)
+}
+
+/// Gives this thread a table of descriptors of its own. It must use only `kept`, and those that it opens from here on.
+///
+/// A killed thread still waits for a request that has been read. If it kept `/dev/fuse` open, the mount would hang instead
+/// of ending when both of its processes are killed.
+pub fn close_descriptors_except(kept: Option<RawFd>) -> Result<()> {
+    let close = |first: i32, last: i32| {
+        // SAFETY: no other thread's descriptor is closed.
+        check(unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) })
+            .map(drop)
+    };
+    close(kept.map_or(3, |kept| kept + 1), i32::MAX)?;
+    kept.filter(|&kept| kept > 3).map_or(Ok(()), |kept| close(3, kept - 1))
+}
+
+/// Call after [`close_descriptors_except`].
+pub fn open_by_handle(mount_point: &Path, node: u64, flags: i32) -> Result<OwnedFd> {
     // SAFETY: only the working directory is unshared.
     unsafe { unshare_unsafe(UnshareFlags::FS) }?;
     chdir(mount_point)?;
     // A `struct file_handle`: the length and the type, and then the node and its generation.
     let mut handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, 0];
-    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    let flags = flags | libc::O_CLOEXEC;
     // SAFETY: the kernel reads no more of `handle` than its length says.
     let opened =
         unsafe { libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_mut_ptr(), flags) };

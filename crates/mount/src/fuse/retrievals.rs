@@ -33,6 +33,17 @@ impl Retrievals {
         }
     }
 
+    /// Whether the kernel certainly lacks the node's page at `offset`.
+    pub fn is_absent(
+        &self,
+        device: &Device,
+        node: u64,
+        offset: u64,
+        wait: impl FnOnce(Receiver<Vec<u8>>) -> Option<Vec<u8>>,
+    ) -> bool {
+        self.ask(device, node, offset, 1, wait).is_some_and(|bytes| bytes.is_empty())
+    }
+
     /// Waits, while `may_wait`, until the kernel has handed out every request that it has queued so far, which it does in
     /// order. Returns false if the kernel no longer has the file's `node`.
     pub fn await_queue(&self, device: &Device, node: u64, may_wait: impl Fn() -> bool) -> bool {

@@ -8,6 +8,7 @@ pub(crate) mod approvals;
 pub(crate) mod baselines;
 mod file;
 pub(crate) mod files;
+pub(crate) mod kept_pages;
 pub(crate) mod lease_waits;
 pub(crate) mod nodes;
 mod page_reads;

@@ -1,0 +1,183 @@
+//! Gets hold of the pages that are to be [kept](crate::kernel::kept_pages).
+//!
+//! A thread of the mount opens the file through the mount point, and splices the pages into a pipe. A drop may be waiting for
+//! that, so the thread's requests are answered at once, and without the client.
+//!
+//! A file that may have [a lease](file_leases) is not opened. Finding that out takes tens of milliseconds, and a drop writes back
+//! one page at a time. So the file stays open for a moment, in which nobody can take such a lease.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
+use std::time::{Duration, Instant};
+
+use catena_client::{InodeId, Kind};
+use parking_lot::Mutex;
+use rustix::io::{Errno, Result};
+use rustix::pipe::{SpliceFlags, splice};
+
+use super::{Adapter, encode};
+use crate::fuse::abi::{self, Attr, AttrOut, OpenOut, opcode};
+use crate::fuse::own_calls::{close_descriptors_except, open_by_handle};
+use crate::fuse::{Request, file_leases};
+use crate::kernel::kept_pages::Pipe;
+use crate::kernel::nodes::ROOT_NODE;
+
+/// The client never gives out this one.
+const HANDLE: u64 = u64::MAX;
+/// Splices take only this share of the time, after a first burst.
+const TIME_SHARE: u32 = 20;
+const BURST: Duration = Duration::from_millis(500);
+/// A file is not used again after this long without a splice, and its thread closes it after twice as long.
+const MAX_IDLE: Duration = Duration::from_millis(100);
+const MAX_OPEN_FILES: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLLS: u32 = 400;
+
+/// The threads that splice, and their files.
+#[derive(Default)]
+pub struct Splices {
+    threads: Arc<Mutex<Vec<Splicer>>>,
+    idle: Mutex<Vec<OwnFile>>,
+    /// When the splices so far will have had no more than their share of the time.
+    paid_at: Mutex<Option<Instant>>,
+    /// No request is received during a handover, so nothing may wait for a splice then.
+    pub is_quiescing: AtomicBool,
+}
+
+struct Splicer {
+    thread: u32,
+    node: u64,
+    /// Its `OPEN` has come here, so the mount point is not covered.
+    has_opened: bool,
+}
+
+/// A file that a thread has open, or is opening. Dropping this makes the thread close it.
+struct OwnFile {
+    inode: InodeId,
+    node: u64,
+    pipe: Pipe,
+    /// Offsets and lengths.
+    wanted: Sender<(u64, usize)>,
+    spliced: Receiver<Result<usize>>,
+    used_at: Instant,
+}
+
+impl Splices {
+    /// Waits for something that needs a further request to be received. Gives up at a handover.
+    pub fn wait<T>(&self, answer: &Receiver<T>) -> Option<T> {
+        let mut polls = (0..MAX_POLLS).take_while(|_| !self.is_quiescing.load(Relaxed));
+        polls.find_map(|_| answer.recv_timeout(POLL_INTERVAL).ok())
+    }
+
+    /// Call before answering a sync or a close, after which a program may take a lease or unmount.
+    pub fn close(&self, inode: InodeId) {
+        let closed = Vec::from_iter(self.idle.lock().extract_if(.., |file| file.inode == inode));
+        for OwnFile { wanted, spliced, .. } in closed {
+            drop(wanted);
+            self.wait(&spliced);
+        }
+    }
+
+    fn take_idle(&self, node: u64) -> Option<OwnFile> {
+        let mut idle = self.idle.lock();
+        idle.retain(|file| file.used_at.elapsed() < MAX_IDLE);
+        idle.iter().position(|file| file.node == node).map(|index| idle.swap_remove(index))
+    }
+
+    fn open(&self, mount_point: &Path, inode: InodeId, node: u64) -> Option<OwnFile> {
+        // Only root may open a file handle.
+        if !rustix::process::geteuid().is_root() || self.threads.lock().len() >= MAX_OPEN_FILES {
+            return None;
+        }
+        let (pipe, threads, mount_point) = (Pipe::new().ok()?, self.threads.clone(), mount_point.to_owned());
+        let (writer, (copying, copied)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
+        let ((wanted, jobs), (finish, spliced)) = (channel(), channel());
+        let work = move || {
+            let outcome = close_descriptors_except(Some(writer));
+            let thread = rustix::thread::gettid().as_raw_pid() as u32;
+            threads.lock().push(Splicer { thread, node, has_opened: false });
+            drop(copying);
+            let is_ours = || threads.lock().iter().any(|it| it.thread == thread && it.has_opened);
+            let outcome = outcome.and_then(|()| {
+                if file_leases::may_have_lease(inode.0) {
+                    return Err(Errno::WOULDBLOCK);
+                }
+                let file = open_by_handle(&mount_point, node, libc::O_RDONLY | libc::O_NONBLOCK)?;
+                is_ours().then_some(()).ok_or(Errno::XDEV)?;
+                while let Ok((offset, length)) = jobs.recv_timeout(2 * MAX_IDLE) {
+                    let _ = finish.send(splice_into(writer, file.as_fd(), offset, length));
+                }
+                Ok(0)
+            });
+            threads.lock().retain(|it| it.thread != thread);
+            let _ = finish.send(outcome);
+        };
+        std::thread::Builder::new().name("splice".into()).spawn(work).ok()?;
+        // The pipe must stay open until the thread has its own descriptor for it.
+        let _ = copied.recv();
+        Some(OwnFile { inode, node, pipe, wanted, spliced, used_at: Instant::now() })
+    }
+}
+
+impl Adapter {
+    /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop. Unless `may_open`,
+    /// it does so only if it has the file open already.
+    pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], may_open: bool) -> Option<()> {
+        let (splices, inode, began) = (&self.splices, self.nodes.inode(node), Instant::now());
+        let is_paused = splices.paid_at.lock().is_some_and(|at| at > began + BURST * TIME_SHARE);
+        if is_paused || splices.is_quiescing.load(Relaxed) {
+            return None;
+        }
+        let mount_point = self.mover.mount_point.get()?;
+        let file = splices
+            .take_idle(node)
+            .or_else(|| may_open.then(|| splices.open(mount_point, inode, node))?)?;
+        let _ = file.wanted.send((offset, written.len()));
+        let outcome = splices.wait(&file.spliced);
+        let is_kept = outcome == Some(Ok(written.len()))
+            && self.kept_pages.keep(inode, node, offset, written, &file.pipe).is_some();
+        if is_kept {
+            splices.idle.lock().push(OwnFile { used_at: Instant::now(), ..file });
+        } else {
+            tracing::debug!("cannot keep the pages of a write-back: {outcome:?}");
+        }
+        let paid_at = &mut *splices.paid_at.lock();
+        *paid_at = Some(paid_at.unwrap_or(began).max(began) + began.elapsed() * TIME_SHARE);
+        is_kept.then_some(())
+    }
+
+    /// `None` unless the request is part of a splice.
+    pub(super) fn answer_splice(&self, Request { header, arguments }: &Request) -> Option<Vec<u8>> {
+        if !matches!(header.opcode, opcode::GETATTR | opcode::OPEN) {
+            let is_release = header.opcode == opcode::RELEASE && arguments.clone().take() == Ok(HANDLE);
+            return is_release.then(Vec::new);
+        }
+        let mut threads = self.splices.threads.lock();
+        let splicer = threads
+            .iter_mut()
+            .find(|it| it.thread == header.pid && [it.node, ROOT_NODE].contains(&header.node))?;
+        if header.opcode == opcode::OPEN {
+            splicer.has_opened = true;
+            // A flush would wait for the write-back.
+            let open_flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
+            return Some(encode(OpenOut { handle: HANDLE, open_flags, _backing: 0 }));
+        }
+        drop(threads);
+        // The kernel now uses nothing of the reply but its kind, and root needs no permission.
+        self.device.drop_attributes(header.node);
+        let kind = if header.node == ROOT_NODE { Kind::Directory } else { Kind::File };
+        Some(encode(AttrOut {
+            attr: Attr { mode: kind.mode_bits(), ..Attr::default() },
+            ..AttrOut::default()
+        }))
+    }
+}
+
+fn splice_into(pipe: RawFd, file: BorrowedFd, mut offset: u64, length: usize) -> Result<usize> {
+    // SAFETY: the descriptor is in this thread's own table, and stays open until the thread ends.
+    let pipe = unsafe { BorrowedFd::borrow_raw(pipe) };
+    splice(file, Some(&mut offset), pipe, None, length, SpliceFlags::NONBLOCK)
+}
