@@ -787,34 +787,38 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
         assert punch.result() == 0
 
 
-@known_issue("mapping-lags-behind-a-punch-in-progress", sometimes=True)
-def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab):
+@pytest.mark.parametrize(
+    "modified",
+    [1, pytest.param(2000, marks=known_issue("mapping-lags-behind-a-punch-in-progress", sometimes=True))],
+)
+def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab, modified):
+    last, size = modified * PAGE, (modified + 1) * PAGE
     lab.up(mounts=3, hidden_callers=True)
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY | os.O_DIRECT), opened(lab.path(0, "array"))
-    os.pwrite(target, b"o" * 2 * PAGE, 0)
+    os.pwrite(target, b"o" * size, 0)
     array, device, connections = (
-        Mapping(target, 2 * PAGE),
+        Mapping(target, size),
         os.fstat(target).st_dev,
         lab.scratch / "connections",
     )
     # The kernel drops the write's range, and then waits for its buffer, which only the third mount can
     # supply.
-    os.pwrite(other := opened(lab.path(2, "buffer")), b"n" * 2 * PAGE, 0)
-    buffer = Mapping(other, 2 * PAGE, writable=False)
+    os.pwrite(other := opened(lab.path(2, "buffer")), b"n" * size, 0)
+    buffer = Mapping(other, size, writable=False)
     lab.do("pause", "mount-2")
-    write = in_thread(libc.pwrite, target, buffer.address, 2 * PAGE, 0)
+    write = in_thread(libc.pwrite, target, buffer.address, size, 0)
     write.settle()
-    array.load(0, 2 * PAGE)
+    array.load(0, size)
     # A stalled read takes the only place in the kernel's queue. That stalls the first page's write-back, and
-    # so the drop of the second page.
-    array.store(0, b"m")
+    # so the drop of the last page.
+    array.store(0, b"m" * last)
     (connections / str(os.major(device) << 20 | os.minor(device)) / "max_background").write_text("1")
     lab.each("pause", *lab.servers())
     in_thread(lambda: AsyncIo.read(source, PAGE, 0).wait()).settle()
     lab.do("resume", "mount-2")
-    is_written = eventually(lambda: os.pread(target, 1, PAGE) == b"n", 4)
-    load = in_thread(array.load, PAGE, 1)
+    is_written = eventually(lambda: os.pread(target, 1, last) == b"n", 10)
+    load = in_thread(array.load, last, 1)
     load.settle()
     lab.each("resume", *lab.servers())
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")

@@ -109,17 +109,20 @@ impl MappedNodes {
         let count = self.words()[COUNT].load(SeqCst) as usize;
         let entries = self.words()[FIRST_ENTRY..].chunks(2).take(count);
         let nodes = entries.map(|entry| (entry[0].load(SeqCst), entry[1].load(SeqCst)));
-        drop_usable_pages(device, nodes.filter(|&(node, _)| node != 0));
+        drop_usable_pages(device, nodes.filter(|&(node, _)| node != 0), &(0..u64::MAX));
     }
 }
 
-/// Drops the pages of `nodes`, each of which comes with roughly its size, without waiting for any request.
+/// Drops the pages of `bytes` from `nodes`, each of which comes with roughly its size, without waiting for any request.
 ///
 /// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
 /// page until its request is served. The pages after it are reached by splitting the range.
-pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64, u64)>) {
-    let job =
-        |(node, size): (u64, u64)| Job { node, pages: 0..size.div_ceil(page_size() as u64), is_last: true };
+pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64, u64)>, bytes: &Range<u64>) {
+    let page = page_size() as u64;
+    let job = |(node, size): (u64, u64)| {
+        let pages = bytes.start / page..size.clamp(bytes.start, bytes.end).div_ceil(page);
+        Job { node, pages, is_last: size < bytes.end }
+    };
     let mut jobs = VecDeque::from_iter(nodes.map(job));
     let mut held_up = 0;
     while !jobs.is_empty() {

@@ -380,13 +380,19 @@ impl Files {
     fn drop_for_transfer(&self, nodes: Vec<u64>, bytes: Range<u64>) {
         let device = self.device.clone();
         if !bytes.is_empty() {
-            self.await_drops(nodes, move |node| device.drop_some_pages(node, bytes.clone()));
+            self.await_drops(nodes, &bytes, move |node, bytes| device.drop_some_pages(node, bytes.clone()));
         }
     }
 
     /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
-    /// that is being served. So it is given up after a second in which no write-back of these nodes was being served.
-    fn await_drops(&self, nodes: Vec<u64>, drop_pages: impl FnMut(u64) + Send + 'static) {
+    /// that is being served. So it is given up after a second in which no write-back of these nodes was being served, and
+    /// the pages behind that write-back are dropped by going around it.
+    fn await_drops(
+        &self,
+        nodes: Vec<u64>,
+        bytes: &Range<u64>,
+        drop_pages: impl Fn(u64, &Range<u64>) + Send + 'static,
+    ) {
         if nodes.is_empty() {
             return;
         }
@@ -399,8 +405,11 @@ impl Files {
             let ended_before = std::mem::replace(&mut ended, count(|file| file.write_backs_ended));
             count(|file| file.write_backs_begun) > ended_before && began.elapsed() < MAX_WAIT_FOR_WRITE_BACKS
         };
-        let dropped = nodes.clone();
-        with_extensible_deadline(move || dropped.into_iter().for_each(drop_pages), extend);
+        let (dropped, range) = (nodes.clone(), bytes.clone());
+        let drop_all = move || dropped.into_iter().for_each(|node| drop_pages(node, &range));
+        if with_extensible_deadline(drop_all, extend).is_none() {
+            self.go_around(nodes, bytes);
+        }
     }
 
     fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
@@ -566,8 +575,12 @@ impl Files {
 
     /// For a drop that is held up: drops the pages that it has yet to reach.
     pub fn drop_usable_pages(&self, inode: InodeId) {
-        let nodes = self.nodes.all(inode).into_iter();
-        drop_usable_pages(&self.device, nodes.filter_map(|node| Some((node, self.size_if_paged(node)?))));
+        self.go_around(self.nodes_with_pages(inode), &(0..u64::MAX));
+    }
+
+    fn go_around(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
+        let sized = nodes.into_iter().filter_map(|node| Some((node, self.size_if_paged(node)?)));
+        drop_usable_pages(&self.device, sized, bytes);
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
@@ -636,8 +649,10 @@ impl Files {
     ) -> T {
         let outcome = self.page_reads.exclude(inode, node, &bytes, || {
             let (nodes, page_reads) = (self.nodes_with_pages(inode), self.page_reads.clone());
-            let (device, bytes) = (self.device.clone(), bytes.clone());
-            self.await_drops(nodes, move |node| page_reads.drop_other_pages(&device, node, &bytes));
+            let device = self.device.clone();
+            self.await_drops(nodes, &bytes, move |node, bytes| {
+                page_reads.drop_other_pages(&device, node, bytes)
+            });
             change()
         });
         self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
