@@ -21,6 +21,7 @@ this host's previous write, or [the mount itself](../followed-sizes.md#raising-u
 What remains is a write at a size that the kernel has had since then, from a hidden caller or from an io_uring entry that has been reused.
 On Linux 7.3 its request equals that of an `O_APPEND` write in every field. The only way to catch it is to refuse such callers' appends to shared files, which are far more common.
 A visible caller's asynchronous write, with or without the flag, can still be mistaken for an append of the very same bytes to the same file, if its thread is making one by the time the mount looks.
+An old entry of a ring counts as one while that thread waits in another write through the ring.
 
 **Cost.** An `O_APPEND` write through io_uring can give `EINTR` if it is not found, and another entry has `RWF_NOAPPEND`. An asynchronous `O_APPEND` write can also give `EINTR`, if a `stat` raises the remembered size between two steps of its submission, or another host's write does so without the lock. That did not happen in 36,000 appends, beside another host's appends and two processes that called `stat` in a loop.
 An append that does not pass the largest remembered size of a shared file, as after a truncate, has its bytes compared with the caller's.

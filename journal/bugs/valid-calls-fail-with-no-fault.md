@@ -30,9 +30,6 @@ The mount cannot tell it from [a read into those pages](read-into-a-mapping-lose
 A hidden caller's write that lies past the end, because another host has truncated the file, can be refused once too. The previous release accepted it, and so [misplaced appends](hidden-append-landed-in-the-wrong-place.md).
 Programs that use C's `stdio` do not repeat the call, so give `O_APPEND` (`>>`) to a log that another host empties.
 
-A process that uses both `io_submit` and io_uring gets `EINTR` once for an io_uring append with `O_DIRECT`, if another host has changed the size. The previous release accepted that call.
-The request might instead come from an `io_submit` that has returned, and guessing [appended the wrong write](noappend-write-is-appended.md). This case has no test of its own.
-
 **Test.** `test_hosts_that_follow_a_file_can_write_its_slices_in_any_order`, `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because
 it needs two renames inside one call.

@@ -430,8 +430,8 @@ def test_a_hidden_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
     expect(found == expected, f"{outcome!r} left {summary(found)}")
 
 
-def write_through_ring(lab, descriptor, data, offset, flags, reused):
-    """Its entry or its vector is `reused` before the mount can look. Returns the kernel's result."""
+def write_through_ring(lab, descriptor, data, offset, flags, reused=None):
+    """Its entry or its vector may be `reused` before the mount can look. Returns the kernel's result."""
     parameters = ctypes.create_string_buffer(120)
     ring = libc.syscall(IO_URING_SETUP, 1, parameters)
     if ring < 0:
@@ -445,11 +445,12 @@ def write_through_ring(lab, descriptor, data, offset, flags, reused):
     struct.pack_into("I", queues, tail, 1)
     # io_uring polls the file, which takes a request until the kernel knows that the mount has no `poll`.
     select.select([], [descriptor], [])
-    lab.signal(signal.SIGSTOP, "mount-0")
+    if reused:
+        lab.signal(signal.SIGSTOP, "mount-0")
     checked(libc.syscall(IO_URING_ENTER, ring, 1, 0, 0, None, 0))
     if reused == "entry":
         entry[:] = bytes(64)
-    else:
+    elif reused == "vector":
         vector[:] = [0, 0]
     lab.signal(signal.SIGCONT, "mount-0")
     checked(libc.syscall(IO_URING_ENTER, ring, 0, 1, 1, None, 0))
@@ -468,6 +469,23 @@ def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_
         os.write(far, b"theirs")
         outcome, found = write_through_ring(lab, near, b"ours", 0, 0, reused), read_file(there)
         expect((outcome, found) == (4, b"theirsours"), f"with the {reused} reused, {outcome} left {found}")
+
+
+@pytest.mark.parametrize(("mode", "flags"), [(os.O_APPEND, 0), (0, os.RWF_APPEND)])
+@pytest.mark.parametrize("former_size", [0, MIB])
+def test_a_direct_append_through_a_ring_is_not_refused_because_its_process_uses_io_submit(
+    lab, mode, flags, former_size
+):
+    lab.up()
+    here, there = lab.paths("file")
+    checked(libc.syscall(AsyncIo.SETUP, 1, ctypes.byref(c_long())))
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | mode)
+    # After a truncate, the mount cannot tell from the offset that the caller waits.
+    os.truncate(here, former_size)
+    os.truncate(here, 0)
+    write_file(there, b"theirs", 0)
+    outcome, found = write_through_ring(lab, descriptor, b"ours", 0, flags), read_file(there)
+    expect((outcome, found) == (4, b"theirsours"), f"{outcome} left {found}")
 
 
 @pytest.mark.parametrize(

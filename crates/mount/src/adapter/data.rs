@@ -357,8 +357,11 @@ impl Adapter {
         let keep_append_whole = || {
             let part = AppendPart { thread: header.pid, bytes: request.size.into(), is_full };
             let has_next_part = || write.has_o_append() || self.has_next_part(node, header);
-            let call_bytes =
-                || write.append_length(&self.inspections).or_else(|| (!has_next_part()).then_some(0));
+            let call_bytes = || {
+                write
+                    .append_length(&self.inspections, caller_waits)
+                    .or_else(|| (!has_next_part()).then_some(0))
+            };
             if may_be_part { self.client.keep_append_whole(handle, part, call_bytes) } else { Ok(None) }
         };
         let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });

@@ -108,6 +108,11 @@ pub fn may_await_answer(thread: u32) -> bool {
     true
 }
 
+/// Whether the kernel keeps the thread in an asynchronous write to a FUSE file, as it does if the write extends the file.
+pub fn waits_in_asynchronous_write(thread: u32) -> bool {
+    read(thread, "wchan").is_ok_and(|function| function.contains("fuse_direct_IO"))
+}
+
 /// Whether the thread has a core, or waits for one.
 pub fn is_runnable(thread: u32) -> bool {
     ThreadState::of(&directory(thread)) == ThreadState::Runnable

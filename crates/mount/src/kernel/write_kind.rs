@@ -102,7 +102,7 @@ impl Received<'_> {
 
     /// The length of the append that begins with this request, or 0 if the caller is making none. `None` if it cannot be
     /// inspected.
-    pub fn append_length(self, inspections: &Inspections) -> Option<u64> {
+    pub fn append_length(self, inspections: &Inspections, caller_waits: bool) -> Option<u64> {
         let (header, without_bytes) = (self.header, self.without_bytes());
         if caller::is_in_other_namespace(header.pid) {
             return None;
@@ -110,7 +110,7 @@ impl Received<'_> {
         let sample = self.bytes[..self.bytes.len().min(SAMPLE_BYTES)].to_vec();
         inspections.run(header, move || {
             let (call, memory) = (caller::system_call(header.pid)?, CallerMemory::new(header.pid));
-            let mut writes = without_bytes.queue(&memory, call);
+            let mut writes = without_bytes.queue(&memory, call, caller_waits);
             writes.retain(|write| memory.holds(write, 0, &sample));
             if let SystemCall::Write(write) = call
                 && !caller::is_io_uring_worker(header.pid)
@@ -140,7 +140,7 @@ impl Received<'_> {
         {
             return found;
         }
-        let (thread, queue) = (self.header.pid, self.queue(&memory, call));
+        let (thread, queue) = (self.header.pid, self.queue(&memory, call, caller_waits));
         let is_unseen_append = || {
             if caller::is_io_uring_worker(thread) {
                 fits_append
@@ -155,10 +155,12 @@ impl Received<'_> {
     }
 
     /// The asynchronous writes among which this request may be.
-    fn queue(self, memory: &CallerMemory, call: SystemCall) -> Vec<CallerWrite> {
+    fn queue(self, memory: &CallerMemory, call: SystemCall, caller_waits: bool) -> Vec<CallerWrite> {
         match call {
             _ if caller::is_io_uring_worker(self.header.pid) => memory.in_rings(),
             SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok(),
+            // A ring's write with `O_DIRECT` needs no worker.
+            _ if caller_waits || caller::waits_in_asynchronous_write(self.header.pid) => memory.in_rings(),
             // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer.
             _ if memory.may_use_io_submit() => None,
             _ => memory.in_rings(),
