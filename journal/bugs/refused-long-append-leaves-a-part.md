@@ -12,14 +12,20 @@ is served first passes. It changes the size, so the other part is refused. Since
 If it was stored, this one goes after it, and the host [keeps the file](long-calls-are-split.md) meanwhile. If another host has written in between all the same, the call gives `EIO`, and the earlier parts stay.
 A short count is not possible: the kernel turns that of an asynchronous write into `EIO` too (`fuse_get_res_by_io`).
 
+The kernel sends a part only when it has that part's pages, so a part can be *late*: the one before it has been answered already. Nothing in the request tells it from a new call, and `EIO` for both would fail ordinary writes of 16 MiB.
+But the kernel raises its remembered size only when the call ends. So before the mount refuses a write that begins where the last one ended, it reads that size with `statx`. If the size is lower, the write is a part, and gives `EIO`.
+The mount also looks before another host's write makes it raise the size. [A late part of a refused call](late-part-of-a-refused-append-was-stored.md) is refused too.
+
 The wait needs to know what the mount's other threads are receiving. That check had taken them all for idle if `/proc` belonged to an outer PID namespace, which also let such a mount [keep a closed lock](busy-host-kept-a-closed-lock.md).
 
 **Cost.** A hidden caller's plain asynchronous write of over 16 MiB at the end of a file is treated the same way. So it can keep other hosts waiting for up to 5 s, and give `EIO` where it gave `EINTR`.
 
-**Still open.** The kernel sends a part only when it has that part's pages. If the part before it has been answered by then, nothing tells it from a new call. If another host has also written meanwhile, it gives `EINTR`, and the earlier parts stay.
-`EIO` there would also fail a hidden caller's ordinary writes of 16 MiB, which can be repeated safely. Keep such appends to 16 MiB.
+**Still open.** A late part still gives `EINTR`, and the earlier parts stay, if another host has written in between and the remembered size shows nothing. That is so if a `stat` or a lookup on this host has raised it,
+or if this host follows the file and the other write came before the earlier part's answer. It is also so if the mount lacks root, or its process was replaced in between.
+And a late part of a refused call is stored if the file ends at its offset, and it has the same bytes as an earlier part. Keep such appends to 16 MiB.
 
 **Test.** In `testing/regressions/test_inspected_callers.py`: `test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all`,
 `test_a_hidden_callers_repeated_long_append_is_stored_whole_after_the_file_has_shrunk`,
 `test_a_hidden_callers_long_asynchronous_append_stays_whole_while_another_host_waits_to_append` and `test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr`.
-The last one's case with a late part is expected to fail.
+The last one's case with a `stat` is expected to fail. `test_a_hidden_write_that_follows_a_full_request_can_be_repeated` checks the other side.
+So do the two tests of long appends in `crates/catena/tests/mount/hidden_callers.rs`, with `O_WRONLY` and with `O_RDWR`.

@@ -22,6 +22,7 @@ from harness import (
     AsyncIo,
     Mapping,
     attempt,
+    calls_in_progress,
     checked,
     expect,
     in_process,
@@ -38,6 +39,7 @@ RWF_NOAPPEND = 0x20
 IO_URING_SETUP, IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
 IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
 MAP_FIXED, MAP_32BIT = 0x10, 0x40
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 
 
 def test_a_page_that_never_arrives_does_not_keep_its_owners_write_unanswered(lab):
@@ -259,33 +261,98 @@ def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all
         os.unlink(path)
 
 
-@pytest.mark.parametrize(
-    "is_late", [False, pytest.param(True, marks=known_issue("refused-long-append-leaves-a-part"))]
-)
-def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, is_late):
-    lab.up(mounts=3, hidden_callers=True)
-    here, there, _ = lab.paths("log")
-    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
-    theirs = os.open(there, os.O_WRONLY | os.O_APPEND)
+def record_of_two_parts(lab, is_late):
+    """The kernel sends a part only when it has that part's pages. Those of a late one are on mount 2."""
     record = mmap.mmap(-1, 17 * MIB)
     record[:] = b"r" * len(record)
     if is_late:
-        # The kernel sends the last part only when it has that part's pages, which are on a stopped mount.
         write_file(lab.path(1, "tail"), b"r" * MIB)
         tail = os.open(lab.path(2, "tail"), os.O_RDONLY)
         address = ctypes.addressof(ctypes.c_char.from_buffer(record)) + 16 * MIB
         checked(
             libc.mmap(ctypes.c_void_p(address), MIB, mmap.PROT_READ, mmap.MAP_SHARED | MAP_FIXED, tail, 0)
         )
+    return record
+
+
+def test_a_late_part_of_a_refused_append_is_not_stored_because_the_file_ends_at_its_offset(lab):
+    def append():
+        return AsyncIo(AsyncIo.WRITE, descriptor, record, 0, os.RWF_APPEND).wait()
+
+    def remembered_size():
+        status = (ctypes.c_uint64 * 32)()
+        checked(libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, status))
+        return status[5]
+
+    lab.up(mounts=3, hidden_callers=True)
+    here, there, _ = lab.paths("log")
+    descriptor, record = os.open(here, os.O_WRONLY | os.O_CREAT), record_of_two_parts(lab, True)
+    write_file(there, theirs := b"t" * 16 * MIB, 0)
+    lab.signal(signal.SIGSTOP, "mount-2")
+    ours = in_thread(append)
+    wait_until(
+        lambda: remembered_size() and not calls_in_progress(lab, "mount-0"), "the first part is refused"
+    )
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome, found = ours.outcome(), read_file(there)
+    expect(isinstance(outcome, InterruptedError) and found == theirs, f"{outcome!r} left {summary(found)}")
+    outcome, found = attempt(append), read_file(there)
+    expect(found == theirs + record[:], f"repeated, it gives {outcome!r} and leaves {summary(found)}")
+
+
+def test_a_write_after_one_that_is_known_to_be_no_append_does_not_give_eio(lab):
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    descriptor, other = (os.open(it, os.O_WRONLY | os.O_CREAT) for it in (here, lab.path(2, "other")))
+    os.ftruncate(os.open(there, os.O_WRONLY), 32 * MIB)
+    os.fstat(descriptor)
+    # The first write is found in its `io_submit`, which then waits for mount 2. The second is not.
+    context, data = c_long(), ctypes.create_string_buffer(b"d" * 8 * MIB)
+    checked(libc.syscall(AsyncIo.SETUP, 2, ctypes.byref(context)))
+    blocks = [
+        struct.pack("16xHhIQQq16x", AsyncIo.WRITE, 0, target, ctypes.addressof(data), length, 0)
+        for target, length in [(descriptor, 8 * MIB), (other, 1)]
+    ]
+    lab.signal(signal.SIGSTOP, "mount-0", "mount-2")
+    in_thread(libc.syscall, AsyncIo.SUBMIT, context, c_long(2), (ctypes.c_char_p * 2)(*blocks)).settle()
+    second = in_thread(lambda: AsyncIo.write(descriptor, b"next", 8 * MIB).wait()).settle()
+    lab.signal(signal.SIGCONT, "mount-0")
+    outcome = second.outcome()
+    lab.signal(signal.SIGCONT, "mount-2")
+    expect(outcome == 4 or isinstance(outcome, InterruptedError), f"the second write gives {outcome!r}")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "prompt",
+        "late",
+        "late, and followed",
+        pytest.param("late, after a stat", marks=known_issue("refused-long-append-leaves-a-part")),
+    ],
+)
+def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, case):
+    lab.up(mounts=3, hidden_callers=True)
+    (here, there, _), is_late = lab.paths("log"), "late" in case
+    descriptor = os.open(here, (os.O_RDWR if "followed" in case else os.O_WRONLY) | os.O_CREAT | os.O_DIRECT)
+    theirs = os.open(there, os.O_WRONLY | os.O_APPEND)
+    record = record_of_two_parts(lab, is_late)
     # The first part waits for a follower, for longer than another host's append waits for the last part.
-    os.open(lab.path(2, "log"), os.O_RDONLY)
+    if "followed" not in case:
+        os.open(lab.path(2, "log"), os.O_RDONLY)
     lab.signal(signal.SIGSTOP, "mount-2", *["mount-0"] * (not is_late))
     ours = in_thread(lambda: AsyncIo(AsyncIo.WRITE, descriptor, record, 0, os.RWF_APPEND).wait())
     ours.settle()
     lab.signal(signal.SIGCONT, "mount-0")
     wait_until(lambda: os.fstat(theirs).st_size > 0, "the first part is stored")
+    if "followed" in case:
+        wait_until(lambda: not calls_in_progress(lab, "mount-0"), "the first part has been answered")
     appending = in_thread(os.write, theirs, b"theirs")
     wait_until(lambda: os.fstat(theirs).st_size % MIB > 0, "the other host has appended")
+    if "stat" in case:
+        os.fstat(descriptor)
+    elif "followed" in case:
+        appending.result()
     lab.signal(signal.SIGCONT, "mount-2")
     outcome, _ = ours.outcome(), appending.result()
     found = read_file(there)
@@ -294,6 +361,17 @@ def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, i
     expect(is_whole or is_cut, f"{outcome!r} left {summary(found)}")
     os.pwritev(descriptor, [b"next"], 0, os.RWF_APPEND)
     expect(read_file(there) == found + b"next", "the next append is not at the end")
+
+
+@pytest.mark.parametrize("mode", [os.O_WRONLY, os.O_RDWR])
+def test_a_hidden_write_that_follows_a_full_request_can_be_repeated(lab, mode):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    descriptor, piece = os.open(here, mode | os.O_CREAT), b"p" * 16 * MIB
+    assert AsyncIo.write(descriptor, piece, 0).wait() == len(piece)
+    write_file(there, b"theirs", 2 * len(piece))
+    outcome = attempt(os.pwrite, descriptor, piece, len(piece))  # Python repeats it after an `EINTR`.
+    expect(outcome == len(piece) and read_file(there) == 2 * piece + b"theirs", f"the write gives {outcome}")
 
 
 def skip_without_noappend():

@@ -8,7 +8,6 @@ import re
 import signal
 import struct
 import time
-import urllib.request
 
 import pytest
 from harness import (
@@ -17,6 +16,7 @@ from harness import (
     AsyncIo,
     Mapping,
     attempt,
+    calls_in_progress,
     checked,
     eventually,
     expect,
@@ -36,12 +36,6 @@ PUNCH_AND_KEEP_SIZE = 3
 
 def opened(path):
     return os.open(path, os.O_RDWR | os.O_CREAT)
-
-
-def calls_in_progress(lab, mount):
-    with urllib.request.urlopen(f"http://{lab.flag(mount, '--metrics-listen')}/metrics", timeout=30) as reply:
-        lines = reply.read().decode().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("catena_mount_calls "))
 
 
 def test_a_copy_into_part_of_a_page_keeps_the_stores_to_the_rest(lab):

@@ -2,7 +2,7 @@
 
 from .calls import HUNG, Killed, attempt, eventually, in_process, in_thread, wait_until
 from .files import CHUNK, KIB, MIB, PAGE, AsyncIo, Mapping, checked, libc, read_file, write_file
-from .lab import Lab
+from .lab import Lab, calls_in_progress
 from .verdicts import BrokenPromise, expect, known_issue, summary
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "Lab",
     "Mapping",
     "attempt",
+    "calls_in_progress",
     "checked",
     "eventually",
     "expect",

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import signal
 import sys
+import urllib.request
 from pathlib import Path
 
 from .calls import wait_until
@@ -198,6 +199,12 @@ class Lab:
         with open(self.drive(server) / "data-0", "r+b", buffering=0) as file:
             os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset)
             os.fsync(file.fileno())
+
+
+def calls_in_progress(lab, mount):
+    with urllib.request.urlopen(f"http://{lab.flag(mount, '--metrics-listen')}/metrics", timeout=30) as reply:
+        lines = reply.read().decode().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("catena_mount_calls "))
 
 
 def is_stopped(pid):

@@ -153,6 +153,23 @@ fn a_refused_long_append_leaves_no_part_past_the_end() {
     });
 }
 
+/// A descriptor that may read follows the size, so its append is refused only once the file has shrunk.
+#[test]
+fn a_long_append_through_a_descriptor_that_may_read_is_whole_or_leaves_no_part() {
+    when_hidden(|_, here, there| {
+        for has_shrunk in [false, true] {
+            fs::write(here, if has_shrunk { "a longer record" } else { "" }).unwrap();
+            let (near, mut ours) = (open_either_way(here, libc::O_DIRECT, true), vec![2; 17 * MIB]);
+            fs::write(there, "theirs").unwrap();
+            let outcome =
+                with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
+            assert!(outcome == ours.len() as i64 || has_shrunk && outcome == REFUSED, "{outcome}");
+            let stored = if outcome == REFUSED { &[][..] } else { &ours };
+            assert!(fs::read(there).unwrap() == [b"theirs", stored].concat(), "{outcome}");
+        }
+    });
+}
+
 /// These calls do not try again, as many C programs would not. The exception is the write at the size that its host
 /// last saw, which the kernel sends just as it would an append.
 #[test]

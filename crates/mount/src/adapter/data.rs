@@ -334,7 +334,9 @@ impl Adapter {
         {
             return Err(errno);
         }
-        let follows_refusal = earlier_part == Some(PartOutcome::Failed(AMBIGUOUS));
+        let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
+        let follows_refusal = earlier_part == Some(PartOutcome::Failed(AMBIGUOUS))
+            || (self.files.may_continue_refusal(node, offset, || id.hash) && may_be_append());
         if is_past_size && !follows_refusal {
             if self.files.may_have_had_size(node, offset) {
                 expected_size = Some(offset);
@@ -364,7 +366,6 @@ impl Adapter {
             };
             if may_be_part { self.client.keep_append_whole(handle, part, call_bytes) } else { Ok(None) }
         };
-        let id = LazyCell::new(|| WriteId { offset, hash: xxh3_64(bytes) });
         let write_kind = LazyCell::new(|| match *found {
             None if write.has_o_append() && self.files.may_be_awaited_append(node, offset) => {
                 WriteKind::Append
@@ -379,6 +380,10 @@ impl Adapter {
                 stored.set(PartOutcome::Appended);
                 WriteKind::Append
             }
+            Some(WriteKind::Offset) => {
+                stored.set(PartOutcome::Written);
+                WriteKind::Offset
+            }
             Some(write_kind) => write_kind,
         });
         let expected_size = if write.has_o_append() { Some(offset) } else { expected_size };
@@ -392,15 +397,18 @@ impl Adapter {
                 Ok(long_append)
             })
         };
-        if is_ambiguous.get() {
+        // If more parts may follow, the kernel's size must stay as it is, to show whether the call has ended.
+        if is_ambiguous.get() && !(outcome.is_ok() && is_full && stored.get() == PartOutcome::WrittenAtSize) {
             self.files.end_change();
+            // A caller that repeated an append that was cut short would store its earlier parts twice.
+            let is_cut_short = outcome == Err(Errno::AGAIN)
+                && (earlier_part == Some(PartOutcome::WrittenAtSize)
+                    || self.growth.is_call_unfinished(InodeId(header.node), node, |part| part.end == offset));
             // With the true size in the kernel, the next append comes at another offset than a plain write.
             let fetch = || self.client.getattr(InodeId(header.node)).errno();
             let true_size = self.files.getattr(node, header.pid, fetch)?.size;
             if outcome == Err(Errno::AGAIN) {
                 self.files.note_refused_write(node, header.unique, *id, range.end, true_size);
-                // A caller that repeated such an append would store its earlier parts twice.
-                let is_cut_short = earlier_part == Some(PartOutcome::WrittenAtSize);
                 return Err(if is_cut_short { Errno::IO } else { AMBIGUOUS });
             }
         }

@@ -13,7 +13,8 @@ use catena_client::{Attributes, Client, Handle, InodeId};
 use parking_lot::RwLock;
 
 use super::ToErrno;
-use crate::fuse::own_calls::{InodeLock, InodeLocks};
+use crate::fuse::own_calls::{InodeLock, InodeLocks, remembered_size};
+use crate::kernel::file::LastPart;
 use crate::kernel::files::Files;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -107,6 +108,22 @@ impl Growth {
             let limit = if self.files.is_resizing(node) { MAX_WAIT_FOR_CALL } else { MAX_WAIT_FOR_LOCK };
             waited < limit && !self.is_quiescing.load(Relaxed)
         };
-        self.client.is_open_for_writing(inode).then(|| self.inode_locks.take(node, may_wait))?
+        let lock = self.client.is_open_for_writing(inode).then(|| self.inode_locks.take(node, may_wait))?;
+        if lock.is_none() {
+            // The raise is about to hide the answer. A call that has only just been answered may be about to end.
+            self.is_call_unfinished(inode, node, |part| part.answered_at.elapsed() >= MAX_WAIT_FOR_LOCK);
+        }
+        lock
+    }
+
+    /// See [`Files::is_call_unfinished`].
+    pub fn is_call_unfinished(
+        &self,
+        inode: InodeId,
+        node: u64,
+        is_wanted: impl FnOnce(LastPart) -> bool,
+    ) -> bool {
+        let size = || remembered_size(self.inode_locks.mount_point.get()?, node, inode.0);
+        self.files.is_call_unfinished(node, is_wanted, size)
     }
 }

@@ -7,9 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::{Errno, Result};
 use rustix::process::{chdir, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use super::with_deadline;
 
 /// The type of FUSE's file handles, from `linux/exportfs.h`.
 const FILEID_INO64_GEN: u32 = 0x81;
@@ -22,6 +25,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub fn open_node(mount_point: &Path, node: u64) -> Result<OwnedFd> {
     close_descriptors_except(None)?;
     open_by_handle(mount_point, node, libc::O_PATH)
+}
+
+/// The size that the kernel remembers for a node at this moment.
+pub fn remembered_size(mount_point: &Path, node: u64, inode: u64) -> Option<u64> {
+    let (mount_point, flags) = (mount_point.to_owned(), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+    let look = move || statx(open_node(&mount_point, node)?, "", flags, StatxFlags::SIZE | StatxFlags::INO);
+    // The mount point may be covered by another file system.
+    with_deadline(look)?.ok().filter(|status| status.stx_ino == inode).map(|status| status.stx_size)
 }
 
 /// Gives this thread a table of descriptors of its own. It must use only `kept`, and those that it opens from here on.

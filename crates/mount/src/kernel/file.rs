@@ -96,6 +96,17 @@ pub struct KernelFile {
 pub struct LongWrites {
     /// One may have come since the last `ftruncate`.
     pub has_come: bool,
+    /// The latest write to be answered, if it was such a request at a remembered size.
+    pub last_part: Option<LastPart>,
+}
+
+/// The kernel sends each part of a call only when it has that part's pages, and raises its size when the call ends.
+#[derive(Clone, Copy, PartialEq)]
+pub struct LastPart {
+    pub end: u64,
+    pub answered_at: Instant,
+    /// The kernel's size has been seen to be below `end` since then, and the mount has not had the inode lock after that.
+    pub is_call_unfinished: bool,
 }
 
 impl KernelFile {
@@ -167,6 +178,7 @@ impl KernelFile {
         if size < self.min_size {
             self.min_size = size;
             self.shrinks += 1;
+            self.long_writes.last_part = None;
         }
     }
 

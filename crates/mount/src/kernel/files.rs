@@ -23,7 +23,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::file::{KernelFile, SavedFile};
+use super::file::{KernelFile, LastPart, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
 use super::read_buffers::ReadBuffers;
@@ -175,9 +175,32 @@ impl Files {
         table.get(&node).is_some_and(|file| file.state().sizes.may_be_later_part(offset, min_bytes))
     }
 
+    /// Whether the call of the node's latest write has more parts to come, as far as is known. The kernel's size is looked at
+    /// only if `is_wanted`, and shows this only until the mount raises it.
+    pub fn is_call_unfinished(
+        &self,
+        node: u64,
+        is_wanted: impl FnOnce(LastPart) -> bool,
+        remembered_size: impl FnOnce() -> Option<u64>,
+    ) -> bool {
+        let last_part = self.get(node).and_then(|file| file.long_writes.last_part);
+        let Some(part) = last_part.filter(|&part| is_wanted(part)) else { return false };
+        let is_call_unfinished =
+            part.is_call_unfinished || remembered_size().is_some_and(|size| size < part.end);
+        self.change(node, |file| {
+            if file.long_writes.last_part == last_part {
+                file.long_writes.last_part = Some(LastPart { is_call_unfinished, ..part });
+            }
+        });
+        is_call_unfinished
+    }
+
     pub fn note_failed_write(&self, node: u64, bytes: u64) {
         self.table.lock().entry(node).and_modify(|file| {
-            file.narrow(|file| file.long_writes.has_come |= bytes >= self.device.min_part_bytes());
+            file.narrow(|file| {
+                file.long_writes.has_come |= bytes >= self.device.min_part_bytes();
+                file.long_writes.last_part = None;
+            });
             file.note_failed_write(node, &self.records);
         });
     }
@@ -193,6 +216,12 @@ impl Files {
         table.get_mut(&node).map_or(WriteKind::Unknown, |file| file.narrow(recognise))
     }
 
+    /// Whether a write may be a late part of a refused call, and not that call's repetition.
+    pub fn may_continue_refusal(&self, node: u64, offset: u64, hash: impl FnOnce() -> u64) -> bool {
+        let refusals = self.table.lock().get(&node).map(|file| file.state().refusals.clone());
+        refusals.is_some_and(|it| it.next_part == Some(offset) && !it.has(hash()))
+    }
+
     /// Call once the kernel has been offered the true size.
     pub fn note_refused_write(&self, node: u64, request: u64, write: WriteId, end: u64, true_size: u64) {
         /// Odd and arbitrary, so that no plain write of the same bytes is likely to start there.
@@ -200,6 +229,7 @@ impl Files {
         let is_at_size = self.may_have_had_size(node, write.offset);
         self.change(node, |file| {
             file.refusals.add(write);
+            file.refusals.next_part = (end - write.offset >= self.device.full_part_bytes()).then_some(end);
             file.note_request_at(write.offset, request);
             file.sizes.note_refusal(self.ambiguous_write(&(write.offset..end), file.min_size), end)
         });
@@ -251,7 +281,7 @@ impl Files {
     /// `write` is where the kernel believes that the bytes of this `request` went.
     pub fn note_write(&self, node: u64, request: u64, write: Range<u64>, is_ambiguous: bool) {
         self.change(node, |file| {
-            file.written_at = Some(Instant::now());
+            (file.written_at, file.refusals.next_part) = (Some(Instant::now()), None);
             // A forced update waits for every write that can change the kernel's size.
             if request < file.forcing_request {
                 return;
@@ -268,6 +298,8 @@ impl Files {
             file.latest = file.latest.max(end);
             let ambiguous = is_ambiguous.then(|| self.ambiguous_write(&write, file.min_size));
             file.sizes.note_write(write, min_size, ambiguous);
+            let part = LastPart { end, answered_at: Instant::now(), is_call_unfinished: false };
+            file.long_writes.last_part = may_go_on.then_some(part);
             if may_go_on {
                 file.sizes.expect_next_part(end);
             }
@@ -507,7 +539,7 @@ impl Files {
                 && let Some(lock) = take_lock()
             {
                 // The caller of a forced update keeps the lock until it has applied the reply.
-                self.change(node, |file| file.forcing_thread = None);
+                self.change(node, |file| (file.forcing_thread, file.long_writes.last_part) = (None, None));
                 locked.set(self.get(node).map(|file| (file.sizes.at_lock(), lock)));
             }
             Ok(attributes)

@@ -6,7 +6,7 @@
 mod access;
 pub(crate) mod approvals;
 pub(crate) mod baselines;
-mod file;
+pub(crate) mod file;
 pub(crate) mod files;
 pub(crate) mod kept_pages;
 pub(crate) mod lease_waits;

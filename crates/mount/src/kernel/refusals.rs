@@ -27,6 +27,8 @@ pub struct Refusals {
     /// The oldest first. Shared, because every request copies its node's record.
     writes: Option<Arc<VecDeque<WriteId>>>,
     pub invented_size: Option<u64>,
+    /// Where the next part of the latest write would begin, if that write was refused and filled its request.
+    pub next_part: Option<u64>,
     /// Earlier sizes that a write at that offset has ruled out, each with the number of its request. An append that the
     /// kernel sent before that write can still be waiting for a thread.
     ruled_out: Option<Arc<VecDeque<(u64, u64)>>>,
@@ -35,6 +37,11 @@ pub struct Refusals {
 impl Refusals {
     pub fn add(&mut self, write: WriteId) {
         push(&mut self.writes, write);
+    }
+
+    /// Whether a write with this hash has been refused.
+    pub fn has(&self, hash: u64) -> bool {
+        self.writes.iter().flat_map(|all| all.iter()).any(|refused| refused.hash == hash)
     }
 
     pub fn note_ruled_out(&mut self, size: u64, request: u64) {

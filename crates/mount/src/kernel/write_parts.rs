@@ -19,7 +19,7 @@ const STEP: Duration = Duration::from_millis(100);
 /// How a part was answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartOutcome {
-    /// At an offset that no append can have had.
+    /// It cannot have been an append.
     Written,
     /// Its offset was a remembered size.
     WrittenAtSize,
