@@ -122,6 +122,12 @@ impl Join {
         sources.iter().rev().min_by_key(outstanding).copied()
     }
 
+    /// Whether a live write waits for a copy that has been asked for too often. There is no other source to ask.
+    fn holds_write_in_vain(&self) -> bool {
+        let mut fetches = self.held.keys().filter_map(|chunk| self.fetching.get(chunk));
+        fetches.any(|fetching| fetching.tries >= MAX_TRIES_PER_SOURCE)
+    }
+
     fn new_request(&mut self) -> OutstandingRequest {
         self.last_nonce += 1;
         OutstandingRequest { nonce: self.last_nonce, retry_at: Moment::ZERO }
@@ -162,6 +168,9 @@ impl Replica {
         {
             join.unanswered_ticks = join.unanswered_ticks.saturating_add(1);
             self.per_version.broken |= join.unanswered_ticks >= GIVE_UP_AFTER_TICKS;
+            // The copy may be waiting for the write: a tail repairs its copy from a member of the previous release only
+            // while the chunk is clean. The write commits once this joiner has left.
+            self.per_version.broken |= join.holds_write_in_vain() && self.chain.takes_writes();
         }
     }
 

@@ -343,6 +343,21 @@ fn a_joiner_serves_nothing_and_gets_the_whole_chunk_under_a_partial_write() {
 }
 
 #[test]
+fn a_joiner_gives_up_if_the_tail_answers_but_never_sends_the_copy_that_a_write_waits_for() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Copy { .. });
+    rig.publish(&[0, 1, 2], Some((3, Live)), &[]);
+    let write = rig.patch((1, 2), 1, "n");
+    rig.pass(20 * SECOND);
+    assert_eq!((rig.answer(write), rig.notes(3)), (None, vec![]));
+    rig.pass(20 * SECOND);
+    assert_eq!(rig.notes(3), [Note::Broken]);
+    rig.publish(&[0, 1, 2], None, &[]);
+    rig.run();
+    assert_eq!(rig.answer(write), Some(Written));
+}
+
+#[test]
 fn a_slow_copy_does_not_overtake_a_live_delete() {
     let mut rig = chain_holding("doomed");
     rig.hold = |envelope| matches!(envelope.message, Message::Copy { .. });
