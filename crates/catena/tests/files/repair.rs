@@ -116,11 +116,15 @@ pub fn under_load(client: &Client, files: &mut [Vec<u8>], fault: impl FnOnce() +
                 }
             });
         }
-        let outcome = scope.spawn(fault).join();
+        // A fault may hold up every write for as long as it lasts. Each thread begins one round without ending any.
+        let await_load = || {
+            let begun = rounds.load(Relaxed);
+            eventually("the load has made progress", || rounds.load(Relaxed) > begun + 4);
+        };
+        let outcome = scope.spawn(move || (await_load(), fault(), await_load())).join();
         is_over.store(true, Relaxed);
         outcome.unwrap();
     });
-    assert!(rounds.into_inner() > 4);
 }
 
 fn read_in_background(client: &Client, name: &str) -> JoinHandle<Result<Vec<u8>, i32>> {
