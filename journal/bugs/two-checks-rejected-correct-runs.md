@@ -16,3 +16,6 @@
 A third test, `a_dead_hosts_unsynced_writes_fail_renames_and_links_until_a_sync_has_reported_them`, failed in 15 of 40 runs on two starved cores. It assumed that its writer died with a slice in its memory.
 But meta recalls the range leases of a writer that has been alone for 2 s, and a client publishes by itself after 1 to 5 s. Now another host keeps writing the file, and each writer dies as soon as its writes have returned.
 On two starved cores it passed 12 runs of 12, where the version before failed 3 of 4.
+
+A fourth, `overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen`, demanded that its load had ended a round by the end of the fault. That fault rightly holds up every write, and once began before any had ended.
+The tests that use this load now wait for it to make progress, both before and after their fault.
