@@ -104,6 +104,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
+| [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
 | [A sync missed the loss of appends that had outlasted their writer's lease](sync-missed-appends-that-outlasted-their-lease.md) | lost data |

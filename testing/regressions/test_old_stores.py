@@ -211,6 +211,30 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
     expect_refusal_before_serving(lab)
 
 
+def test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too(lab):
+    lab.up("--etcd")
+    write_file(lab.path(0, "old"), b"old")
+    wait_until(lambda: all("standing by" in lab.log(it) for it in METAS), "both have loaded")
+    standby, leader = sorted(METAS, key=lambda it: "leading" in lab.log(it))
+    stop_the_drives_learning(lab)
+    # It reads the log ten times a second, and so misses the last change.
+    lab.signal(signal.SIGSTOP, standby)
+    lab.copy_disks(*ETCD)
+    os.mkdir(lab.path(0, "new"))
+    lab.kill(*ETCD, leader, *MOUNTS)
+    lab.signal(signal.SIGCONT, standby)
+    first, others = make_one_server_no_witness(lab)
+    lab.roll_back(*ETCD)
+    time.sleep(4)  # No machine reboots faster.
+    start(lab, *ETCD, *MANAGERS, first)
+    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    expect(not eventually(lambda: "leading" in lab.log(standby), 3), "the standby does not wait")
+    start(lab, *others)
+    has_exited = eventually(lambda: not lab.is_running(standby))
+    expect(has_exited and "old copy" in lab.log(standby), "the old copy is not refused")
+    expect("leading" not in lab.log(standby), "it was served for a moment")
+
+
 @pytest.mark.parametrize("dead", [1, 2, 3])
 def test_new_leaders_do_not_wait_for_servers_that_have_died_while_the_others_kept_running(lab, dead):
     lab.up(servers=5, mounts=1)

@@ -1,7 +1,8 @@
 //! Hears the drives on which earlier leaders have recorded the position of the volume's log.
 //!
 //! A leader records each position on two servers before it releases the replies. Nothing says which two, so every server
-//! is asked: once before a new process campaigns, and in each term until all have answered.
+//! is asked: before a process campaigns that is new or has been out of touch with its store, and in each term until all
+//! have answered.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -44,7 +45,22 @@ impl<'a> DriveWitnesses<'a> {
     /// Returns the positions that the servers have. If both witnesses may be among servers that have yet to return from a
     /// power cut, it waits for them, for as long as their chains do. A running leader has done that already, and ends the wait.
     pub async fn hear_before_campaign(mut self) -> anyhow::Result<Vec<LogPosition>> {
-        let (began, mut seen, mut first_renewal) = (Instant::now(), Vec::new(), None);
+        let (role, mut seen) = (self.guard.role, Vec::new());
+        let until_a_leader_renews = async {
+            let first = role.last_renewal().await;
+            while role.last_renewal().await <= first {
+                sleep(STARTING_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.hear_enough(&mut seen) => outcome?,
+            () = until_a_leader_renews => {}
+        }
+        Ok(seen)
+    }
+
+    async fn hear_enough(&mut self, seen: &mut Vec<LogPosition>) -> anyhow::Result<()> {
+        let (began, mut has_warned) = (Instant::now(), false);
         let mut last_awaited = began;
         loop {
             let status = self.status().await?;
@@ -58,14 +74,9 @@ impl<'a> DriveWitnesses<'a> {
             }
             let silent = self.awaited(&status, last_awaited.elapsed() < GRACE);
             if silent < WITNESSES {
-                return Ok(seen);
+                return Ok(());
             }
-            let renewal = self.guard.role.last_renewal().await;
-            if first_renewal.is_some_and(|first| first < renewal) {
-                return Ok(seen);
-            }
-            if first_renewal.is_none() {
-                first_renewal = Some(renewal);
+            if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(
                     silent,
                     "waiting for storage servers, which may know of changes that the store has lost; start them, or \

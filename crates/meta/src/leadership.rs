@@ -16,7 +16,7 @@ use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Credentials, Handler, Peer, encoding};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::drive_witnesses::DriveWitnesses;
 use crate::lineage::LineageGuard;
@@ -29,6 +29,8 @@ use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than an election in etcd, so that an ordinary failover does not wait for the manager and the drives.
+const MIN_REBOOT_TIME: Duration = Duration::from_secs(3);
 /// How long a standby holds a poll, in case it is about to lead. If thousands of clients were refused at
 /// once, their retries would delay its election.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
@@ -44,7 +46,7 @@ pub struct Leadership {
     settings: Settings,
     term: watch::Sender<Option<Arc<Term>>>,
     signer: PositionSigner,
-    /// Where this server's last term ended, as it is a witness too. Before its first term, what the drives had.
+    /// Where this server's last term ended, as it is a witness too, and what the drives have had since.
     seen: Mutex<Option<Vec<LogPosition>>>,
     was_answered: AtomicBool,
     relay: Relay,
@@ -161,26 +163,20 @@ impl Leadership {
         self.report_release(true).await?;
         let lineage_id = lineage_guard.check(&mut reader).await?;
         if lineage_id.is_some() && self.seen.lock().is_none() {
-            let seen = DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign().await?;
-            *self.seen.lock() = Some(seen);
+            self.hear_drives(lineage_guard).await?;
         }
         self.report_release(false).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been
         // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
-        let follow = async {
-            loop {
-                sleep(FOLLOW_INTERVAL).await;
-                if let Err(error) = reader.catch_up(&self.role).await {
-                    return error;
-                }
-            }
-        };
         let address = self.address.to_string();
-        let leader = tokio::select! {
-            leader = self.role.campaign_from(&address, era.first_term()) => leader,
-            error = follow => return Err(error),
+        let leader = loop {
+            tokio::select! {
+                leader = self.role.campaign_from(&address, era.first_term()) => break leader,
+                outcome = self.follow_while_in_touch(&mut reader) => outcome?,
+            }
+            self.hear_drives(lineage_guard).await?;
         };
         reader.catch_up(&self.role).await?;
         if let Err(error) = lineage_guard.check_again(&reader).await {
@@ -194,6 +190,27 @@ impl Leadership {
         };
         reader.begin_in(era);
         Ok(lineage_id.map(|lineage_id| (leader, reader, lineage_id)))
+    }
+
+    /// Returns once the store has not been read for so long that its machines may have rebooted, and lost changes that
+    /// this server never saw.
+    async fn follow_while_in_touch(&self, reader: &mut Reader) -> anyhow::Result<()> {
+        loop {
+            let deadline = tokio::time::Instant::now() + MIN_REBOOT_TIME;
+            sleep(FOLLOW_INTERVAL).await;
+            match timeout_at(deadline, reader.catch_up(&self.role)).await {
+                Ok(outcome) if tokio::time::Instant::now() < deadline => outcome?,
+                outcome => return outcome.unwrap_or(Ok(())),
+            }
+        }
+    }
+
+    async fn hear_drives(&self, lineage_guard: &LineageGuard<'_>) -> anyhow::Result<()> {
+        let mut heard = DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign().await?;
+        let mut seen = self.seen.lock();
+        heard.retain(|position| !seen.iter().flatten().any(|known| known == position));
+        seen.get_or_insert_default().extend(heard);
+        Ok(())
     }
 
     /// Tells the volume how full its store is, and logs a warning when a limit is near.
