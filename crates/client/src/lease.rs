@@ -178,13 +178,14 @@ impl Core {
             return self.give_up_ownership(inode, state, then);
         }
         self.publish_ranges(inode, state, 0..u64::MAX)?;
-        if state.shared.in_doubt {
+        // The mode ends before meta is told, or a join would claim it and hear that it was revoked.
+        let is_in_doubt = state.shared.in_doubt;
+        state.end_mode();
+        if is_in_doubt {
             // Meta must fence the file, so this release must reach it before any ordinary release.
             let release = state.abandoning_release(inode.id);
-            state.lease_generation += 1;
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
-        state.end_mode();
         Ok(())
     }
 

@@ -174,6 +174,37 @@ fn a_killed_writers_overwrite_does_not_land_over_a_later_write_of_any_host() {
     });
 }
 
+/// The killed write makes its host give the lease back. The leader saves that, and dies before it has answered.
+#[test]
+fn a_write_that_is_killed_at_a_failover_does_not_fail_its_hosts_other_descriptors() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up_for_faults();
+    let ((host, node), [next, third]) = (lone_host(&cluster), cluster.clients());
+    store(&next, "file", &vec![0; SIZE]);
+    let [old, bystander, new, other] = [&host, &host, &next, &third].map(|client| File::open(client, "file"));
+    let meta = cluster.leader(Kind::Meta).unwrap();
+    let cuts = cluster.plan().nodes(Kind::Storage).into_iter().map(|server| Cut::between(node, server));
+    let cuts = Vec::from_iter(cuts.chain([Cut { one_way: true, ..Cut::between(meta, node) }]));
+    while_sharing(&[&new, &other], || {
+        while_sharing(&[&old], || settle(500));
+        cluster.cut_all(&cuts).unwrap();
+        let killed = Interrupt::default();
+        std::thread::scope(|scope| {
+            scope.spawn(|| killed.guard(|| OVERWRITE(&old)));
+            settle(30);
+            killed.raise();
+            settle(700);
+            cluster.kill(meta).unwrap();
+        });
+        cluster.end_faults().unwrap();
+    });
+    bystander.write(0, b"next");
+    bystander.sync();
+    assert_eq!(other.read(0, 4), b"next");
+}
+
 #[test]
 fn a_killed_append_comes_before_later_calls_or_never_lands() {
     if !may_cut() {
