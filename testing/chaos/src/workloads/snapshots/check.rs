@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::facts::{self, Window, facts, is_change, name_made};
+use super::facts::{self, Fact, Window, facts, is_change, name_made};
 use super::{GRID, NAMES, RESTORED, SNAPSHOTS, TREE, length_of};
 use crate::check::{Violation, group_by};
 use crate::history::{Call, History, NEVER, Reply, Request, Run, Stamp};
@@ -182,10 +182,23 @@ fn windows<'a>(
         opened_by: windows.iter().min_by_key(|window| window.from()).and_then(|window| window.opened_by),
         closed_by: windows.iter().max_by_key(|window| window.until()).and_then(|window| window.closed_by),
     };
-    let windows = facts.iter().map(|fact| fact.windows(history, changes, during).map(whole));
+    // A log has thousands of records, and another record's append has no effect on one.
+    let (appends, others): (Vec<&Call>, Vec<&Call>) = changes.iter().partition(|it| appended(it).is_some());
+    let appends = group_by(&appends, appended);
+    let windows = facts.iter().map(|fact| {
+        let Fact::Record { record, .. } = fact else { return fact.windows(history, changes, during) };
+        let own = appends.get(&Some(record.stamp)).map_or(&[][..], Vec::as_slice);
+        fact.windows(history, &[own, &others].concat(), during)
+    });
     windows
+        .map(|windows| windows.map(whole))
         .collect::<Result<_, _>>()
         .map_err(|undone| Violation::new(what, undone.into_iter().chain([during, read])))
+}
+
+fn appended(change: &Call) -> Option<Stamp> {
+    let Request::Append { stamp, .. } = change.request else { return None };
+    Some(stamp)
 }
 
 fn check_snapshot(
