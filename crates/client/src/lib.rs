@@ -66,7 +66,7 @@ pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::pages::PageLease;
-pub use write::{AppendPart, KernelOffset, Merge, WriteKind, WriteOptions, ZeroCopyBuffer};
+pub use write::{AppendPart, KernelOffset, Merge, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel};
 
 /// The state machines with which a file's owner binds new chunks to chains. They do no I/O, so the simulator runs them
 /// too.

@@ -51,7 +51,7 @@ pub(crate) use pending_appends::PendingAppends;
 pub(crate) use range_leases::RangeLeases;
 pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
-pub(crate) use shared::in_parallel;
+pub use shared::in_parallel;
 pub(crate) use streams::Streams;
 pub(crate) use writers::WriterReports;
 pub use zero_copy::ZeroCopyBuffer;

@@ -200,7 +200,7 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
 
 /// Runs `work` on all items at once. The last item, which is usually the only one, runs on this thread. So does an
 /// item for which no thread can be started.
-pub(crate) fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
+pub fn in_parallel<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
     std::thread::scope(|scope| {
         let work = &work;
@@ -214,7 +214,9 @@ pub(crate) fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> 
         let last = work(last);
         threads
             .into_iter()
-            .map(|thread| thread.map_or_else(work, |thread| thread.join().expect("a write does not panic")))
+            .map(|thread| {
+                thread.map_or_else(work, |thread| thread.join().expect("a panic stops the process"))
+            })
             .chain([last])
             .collect()
     })

@@ -11,9 +11,10 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use catena_client::in_parallel;
 use catena_types::Moment;
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
@@ -31,6 +32,9 @@ const FIRST_ENTRY: usize = 2;
 const PARTS: u64 = 8;
 /// Each drop that is held up keeps a thread until requests are served again.
 const MAX_HELD_UP: usize = 512;
+/// It takes a millisecond to see that a drop is held up, and each page that is being read holds one up. A handover stops
+/// all calls meanwhile, so this many drops are watched at once.
+const THREADS: usize = 32;
 
 /// The list of one serving process.
 pub struct MappedNodes {
@@ -123,9 +127,20 @@ pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64,
         let pages = bytes.start / page..size.clamp(bytes.start, bytes.end).div_ceil(page);
         Job { node, pages, is_last: size < bytes.end }
     };
-    let mut jobs = VecDeque::from_iter(nodes.map(job));
-    let mut held_up = 0;
-    while !jobs.is_empty() {
+    let (mut jobs, held_up) = (Vec::from_iter(nodes.map(job)), &AtomicUsize::new(0));
+    while !jobs.is_empty() && held_up.load(SeqCst) < 2 * MAX_HELD_UP {
+        let shares = Vec::from_iter(jobs.chunks(jobs.len().div_ceil(THREADS)));
+        jobs = in_parallel(&shares, |share| run_jobs(device, share, held_up)).concat();
+    }
+    if held_up.load(SeqCst) >= 2 * MAX_HELD_UP {
+        tracing::warn!("some mapped pages cannot be dropped until their requests are served");
+    }
+}
+
+/// Returns the parts of the jobs that were held up.
+fn run_jobs(device: &Arc<Device>, jobs: &[Job], held_up: &AtomicUsize) -> Vec<Job> {
+    let (mut jobs, mut parts) = (VecDeque::from(jobs.to_vec()), Vec::new());
+    while !jobs.is_empty() && held_up.load(SeqCst) < 2 * MAX_HELD_UP {
         let (queue, device) = (Arc::new(Mutex::new((jobs, None))), device.clone());
         let shared = queue.clone();
         let next = move || {
@@ -133,15 +148,14 @@ pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64,
             *current = jobs.pop_front();
             current.clone()
         };
-        until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
+        let has_ended = until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
         let current;
         (jobs, current) = std::mem::take(&mut *queue.lock());
-        held_up += 1;
-        jobs.extend(current.filter(|_| held_up < MAX_HELD_UP).into_iter().flat_map(Job::split));
-        if held_up >= 2 * MAX_HELD_UP {
-            return tracing::warn!("some mapped pages cannot be dropped until their requests are served");
+        if !has_ended && held_up.fetch_add(1, SeqCst) < MAX_HELD_UP {
+            parts.extend(current.into_iter().flat_map(Job::split));
         }
     }
+    parts
 }
 
 impl AsFd for MappedNodes {

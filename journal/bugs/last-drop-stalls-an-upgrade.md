@@ -1,0 +1,12 @@
+# An upgrade of a mount stalled calls for over a second if files were mapped
+
+**Status:** fixed. **Kind:** broken promise. **Area:** hangs and stalls.
+
+**How it showed.** In chaos, a handover stopped all calls for 1.06 s, and the longest took 1.7 s. The limit is 1 s.
+
+**Cause.** Once it has stopped serving, the old process drops the mapped pages. The kernel stops a drop at each page that is being read, so the mount splits the range until it has gone around
+every such page. One page fault locks 32 pages, it takes about a millisecond to see that a drop has stopped, and the mount watched one drop at a time.
+
+**Fix.** It watches 32 at a time. In nine upgrades under chaos the drop then took 0.14 s at most, and the longest call 0.56 s.
+
+**Test.** `catena-test chaos DIR --overlap 1 --faults upgrade`, on a machine that has eight cores to spare. CI does not run that with its limit, because a busy machine adds as much as the bug did.
