@@ -21,6 +21,8 @@ use crate::{Error, Result, interrupt};
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
+/// As [`GRACE`], for a read that has asked meta for the layout. Unless the answer is on its way, the wait is in vain.
+const LOCATE_GRACE: Duration = Duration::from_millis(10);
 /// As [`GRACE`], for an owner's write that is waiting for meta, which may have to commit first.
 const MAX_RESUME_WAIT: Duration = Duration::from_secs(1);
 /// How often a failed write is reported again. Meta answers a release before it is durable, so a failover can lose one.
@@ -169,8 +171,10 @@ impl Core {
         then: AfterCommit,
     ) -> Result<()> {
         await_shared_writers(inode, state)?;
-        inode.changed.wait_while_until(state, |state| state.readers > 0, Instant::now() + GRACE);
+        let began = Instant::now();
+        inode.changed.wait_while_until(state, |state| state.readers > 0, began + LOCATE_GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
+        inode.changed.wait_while_until(state, |state| state.readers > state.locating_readers, began + GRACE);
         inode.wait_while(state, |state| {
             state.readers > state.locating_readers && Moment::now() < state.readers_awaited_until
         })?;

@@ -6,6 +6,8 @@
 //!
 //! A read that starts again must get further, however slow it is and however often the lease is wanted. So the lease
 //! then waits for the read before it ends. It does not wait without limit, because the read's chain may be down.
+//! A shared lease cannot wait for a read that must ask meta about a hole or the size, since meta answers that only once
+//! the lease has gone back. So a read that keeps starting again asks for a cached lease, under which it needs no answer.
 
 mod growing;
 pub(crate) mod invalidator;
@@ -17,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::{Buffer, Moment};
-use catena_wire::meta::{LeaseMode, Operation, Want};
+use catena_wire::meta::{LeaseMode, Operation, Unsynced, Want};
 
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
@@ -30,6 +32,8 @@ use crate::{Client, Error, Handle, Result};
 /// The longest that a lease waits for a read's second attempt. It doubles with each further attempt. The first attempt
 /// may have been slow only because of an outage.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
+/// A cached lease stops all the file's writers, so one recall must not make each of its readers ask for it.
+const MAX_SHARED_ATTEMPTS: u32 = 2;
 
 /// Each piece of a range, and its chunk unless it is a hole.
 type Map = Vec<(Piece, Option<StoredChunk>)>;
@@ -99,8 +103,16 @@ impl Core {
         inode.wait_while(&mut state, State::may_miss_stores)?;
         inode.await_write_backs(&mut state)?;
         let (mut awaited, mut max_awaited) = (Duration::ZERO, FIRST_MAX_AWAITED);
+        let mut attempts = 0;
         loop {
             file.check_reads(&state)?;
+            attempts += 1;
+            if attempts > MAX_SHARED_ATTEMPTS {
+                inode.wait_while(&mut state, State::is_mode_ending)?;
+                if !state.allows(Want::Cache) {
+                    self.ask_for_lease(inode, &mut state, Want::Cache, Unsynced::Nothing)?;
+                }
+            }
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
             state.frozen.check_not_lost(range)?;
