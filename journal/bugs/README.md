@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A hidden caller's second truncate within a second fails](hidden-caller-cannot-truncate-twice.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
-| [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 
 ## Partly fixed
 
@@ -46,6 +45,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [`make test` can fail on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
+| [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
 ## Fixed
@@ -224,6 +224,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
+| [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
 | [A read waited behind a dead chain that it did not need](read-waits-behind-a-dead-chain.md) | hang or crash |
 | [Many readers of a long log could depose each meta leader in turn](readers-of-a-long-log-deposed-meta.md) | hang or crash |
 | [A refused `drive remove` has removed the drive](refused-drive-remove-removes-the-drive.md) | hang or crash |
@@ -255,6 +256,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
+| [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
@@ -263,6 +265,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
+| [An upgrade of a mount stalled calls for over a second if files were mapped](last-drop-stalls-an-upgrade.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |

@@ -12,6 +12,7 @@ use catena_wire::{Lane, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::deadline::TICK;
+use crate::link_permits::Progress;
 use crate::liveness::{LivenessState, QUIET};
 use crate::{Deadline, Error, Shared};
 
@@ -185,7 +186,7 @@ impl<'a> Call<'a> {
             if let Some(outcome) = self.try_complete(&is_wanted) {
                 return Ok(self.end(outcome));
             }
-            wait_for_any([&self], deadline)?;
+            wait_for_any([&self], MAX_TICK, deadline)?;
         }
     }
 
@@ -220,14 +221,18 @@ impl<'a> Call<'a> {
         now - self.began
     }
 
+    pub fn progress(&self) -> Progress {
+        match &self.link {
+            Link::Open(lane) if self.unsent.is_none() && lane.has_delivered_all() => Progress::Arrived,
+            Link::Open(lane) if !lane.waits_for_network() => Progress::HeldBack,
+            _ => Progress::OnNetwork,
+        }
+    }
+
     /// How long the network has kept the request from its server, without a break. A server that is slow to read or to
     /// answer does not count. Call it at every step.
     pub fn held_up_for(&mut self, now: Instant) -> Duration {
-        let is_held_up = self.age(now) >= QUIET
-            && match &self.link {
-                Link::Opening(_) => true,
-                Link::Open(lane) => lane.waits_for_network(),
-            };
+        let is_held_up = self.age(now) >= QUIET && self.progress() == Progress::OnNetwork;
         self.held_up_since = self.held_up_since.or(Some(now)).filter(|_| is_held_up);
         self.held_up_since.map_or(Duration::ZERO, |since| now - since)
     }
@@ -236,9 +241,10 @@ impl<'a> Call<'a> {
 /// Waits until one of the calls can go on, or is due to check its deadline and its server.
 pub fn wait_for_any<'c, 'a: 'c>(
     calls: impl IntoIterator<Item = &'c Call<'a>>,
+    max_tick: Duration,
     deadline: Deadline<'_>,
 ) -> Result<(), Error> {
-    let (mut interests, mut tick) = (Vec::new(), MAX_TICK);
+    let (mut interests, mut tick) = (Vec::new(), MAX_TICK.min(max_tick));
     for call in calls {
         deadline.check(format_args!("the storage server at {}", call.address))?;
         interests.push(call.interest());

@@ -9,6 +9,7 @@ mod counters;
 mod deadline;
 mod error;
 mod inspect;
+mod link_permits;
 mod list;
 mod liveness;
 mod load;
@@ -41,6 +42,7 @@ pub use relay::Relay;
 pub use witnesses::PositionRecorder;
 
 use crate::backlog::Backlog;
+use crate::link_permits::LinkPermits;
 use crate::liveness::Liveness;
 use crate::load::Load;
 use crate::slow_links::SlowLinks;
@@ -64,6 +66,7 @@ struct Shared {
     reads: AtomicUsize,
     coalesced_ranges: Mutex<read::CoalescedRanges>,
     write_permits: WritePermits,
+    link_permits: LinkPermits,
     relay_history: relay::RelayHistory,
     repairs: read::Repairs,
     counters: Mutex<Counters>,
@@ -90,6 +93,7 @@ impl ChunkClient {
             reads: AtomicUsize::new(0),
             coalesced_ranges: Mutex::default(),
             write_permits: WritePermits::new(),
+            link_permits: LinkPermits::default(),
             relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
             counters: Mutex::default(),

@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::call::{Call, CallOutcome, route, wait_for_any};
 use crate::deadline::{Backoff, TICK};
+use crate::link_permits::{LinkPermit, Progress};
 use crate::liveness::LivenessState;
 use crate::slow_links::HEDGE_AFTER;
 use crate::{Deadline, Error, Shared, relay};
@@ -119,7 +120,7 @@ struct Writing<'a> {
     retry_when_full_for: Duration,
 }
 
-impl Writing<'_> {
+impl<'a> Writing<'a> {
     /// Makes one attempt. `None` means that the write should be retried.
     fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
         let has_enough =
@@ -249,6 +250,13 @@ impl Writing<'_> {
                 Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
             Call::start(shared, entry.address, request, payload.bytes()).ok()
         };
+        let mut permit = None;
+        if payload.bytes().len() == CHUNK_BYTES as usize {
+            permit = self.take_link_permit(chain, entry)?;
+            if permit.is_none() {
+                return Ok(CallOutcome::Unsent);
+            }
+        }
         let (mut first, mut hedge, mut is_hedged) = (start(entry), None::<Call>, false);
         let (began, mut outcome) = (Instant::now(), CallOutcome::Unsent);
         loop {
@@ -265,6 +273,7 @@ impl Writing<'_> {
             let hedge_age = hedge.as_ref().map_or(Duration::ZERO, |call| call.age(now));
             outcome = advance(&mut first, is_wanted).unwrap_or(outcome);
             if matches!(outcome, CallOutcome::Answered(Response::Written { .. })) {
+                permit.iter_mut().for_each(|permit| _ = permit.record(Progress::Arrived, now));
                 hedge.into_iter().for_each(Call::abort);
                 return Ok(outcome);
             }
@@ -283,8 +292,22 @@ impl Writing<'_> {
                 }
                 return Ok(outcome);
             }
-            wait_for_any(first.iter().chain(&hedge), self.deadline)?;
+            permit.take_if(|permit| !first.as_ref().is_some_and(|call| permit.record(call.progress(), now)));
+            let max_tick = permit.as_ref().map_or(Duration::MAX, LinkPermit::max_tick);
+            wait_for_any(first.iter().chain(&hedge), max_tick, self.deadline)?;
         }
+    }
+
+    /// Gives `None` if the write should now take another way.
+    fn take_link_permit(&self, chain: &Chain, entry: Member) -> Result<Option<LinkPermit<'a>>, Error> {
+        let shared = self.shared;
+        let is_slow = || shared.slow_links.lock().is_slow(entry.address, Instant::now());
+        let was_slow = is_slow();
+        shared.link_permits.take(entry.address, self.deadline, || {
+            shared.table.chain(chain.id).is_some_and(|now| now.version == chain.version)
+                && shared.liveness.state(entry.address, Instant::now()) != LivenessState::Down
+                && is_slow() == was_slow
+        })
     }
 
     /// Checks with an empty read that the head is serving, so that megabytes are not sent only to be refused.

@@ -111,6 +111,12 @@ impl Lane {
         info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss
     }
 
+    /// Whether the peer's kernel has all the bytes that were sent.
+    pub fn has_delivered_all(&self) -> bool {
+        let info = self.transport.tcp_info();
+        info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0
+    }
+
     /// Closes the lane, and discards the bytes that the kernel would otherwise go on sending.
     pub fn abort(self) {
         let _ = rustix::net::sockopt::set_socket_linger(&self, Some(Duration::ZERO));
