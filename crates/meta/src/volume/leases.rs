@@ -145,8 +145,8 @@ impl Volume {
         if (mode || forget) && hold.mode_granted <= serial {
             self.take_mode(inode, client, abandon);
         } else if abandon && hold.mode.epoch().is_some() {
-            // A grant has overtaken the release. The owner's next one will not say that it has dropped its writes.
-            if mode && matches!(hold.mode, LeaseMode::Owned(_)) {
+            // A second grant of this ownership has overtaken the release. The next release will not mention the loss.
+            if mode && matches!(hold.mode, LeaseMode::Owned(epoch) if epoch.0 <= serial.0) {
                 self.record_dropped(inode, self.unsynced_of(inode, client));
             }
             self.suspect(inode);

@@ -310,6 +310,13 @@ fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
     };
     rig.release(A, release);
     assert!(has_dropped_writes(&mut rig, inode));
+
+    // A late copy says nothing about the next ownership.
+    rig.call(B, truncate(inode, 0)).unwrap();
+    let epoch = mode(&rig.info(A, acquire(inode, Want::Own))).epoch().unwrap();
+    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    rig.release(A, release);
+    assert!(!has_dropped_writes(&mut rig, inode));
 }
 
 /// Whether B's call ends within ten seconds, while A keeps writing the `files` and C keeps using the root directory. A needs
