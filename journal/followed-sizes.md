@@ -15,7 +15,7 @@ The code is `client/src/following.rs`, `meta/src/volume/followers.rs` and `mount
 | Give the kernel too large a size while others write | Not built. Every `stat` and lookup undoes it, and `lseek(SEEK_END)` and the position after an append would report it. |
 | A lease on the size, which a growing write recalls | Not built. The follower cannot stop its kernel from reading, so it would have to ask for the lease again before it gave it back. |
 | **The writer announces, and followers fetch the size** | Chosen. |
-| The same, with the size in the announcement | Not built. It would spare the writer a sync, but an announcement can arrive after a later truncate. |
+| The same, with the size in the announcement | It spares the writer a sync, but an announcement can arrive after a later truncate. [Used for slices](bugs/followed-slice-waited-for-the-drives.md), where the range lease shows that none has come. |
 
 ## How nobody pays for an unfollowed file
 
@@ -58,4 +58,4 @@ There were two alternating runs. The new code was a test build and the old a rel
 With no follower, three runs of two test builds differed by less than their noise: 7,390 to 18,990 small writes before and 15,793 to 22,431 after, and 4,118 to 4,332 appends before and 3,396 to 4,313 after.
 
 Since every descriptor that can read follows, three hosts that each write 48 MiB of a new file through `O_RDWR` reach 130, 147 and 226 MiB/s, where they reached 407, 455 and 431
-(alternating runs of test builds, five times overloaded). Descriptors with `O_WRONLY` do not follow.
+(alternating runs of test builds, five times overloaded). That was while such slices were not buffered. Descriptors with `O_WRONLY` do not follow.

@@ -204,6 +204,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
 | [Backups that kept failing stopped a volume's limited writers](failing-backups-stopped-limited-writers.md) | hang or crash |
 | [Following another host's move could leave the recovery table incomplete](followed-move-left-the-recovery-table-incomplete.md) | hang or crash |
+| [A slice of a followed file waited for the drives](followed-slice-waited-for-the-drives.md) | hang |
 | [A checkpoint to one file hung on every host when the cluster filled up](full-cluster-hung-shared-checkpoint.md) | hang or crash |
 | [A hidden caller's `ftruncate` of a mapped file waited a minute](hidden-truncate-waited-for-a-drop.md) | hang |
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |

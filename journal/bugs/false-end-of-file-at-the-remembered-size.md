@@ -10,9 +10,9 @@
 **Fix.** A host that has a file open for reading, with or without writing, [follows its size](../followed-sizes.md). A call that changes the size, synced or not, returns only once every
 follower has raised its remembered size.
 
-**Cost.** While another host follows a file, each write that extends it is as slow as a synced one, and waits for up to 11 s if a follower has died.
+**Cost.** While another host follows a file, each write that extends it, other than in a slice, is as slow as a synced one, and waits for up to 11 s if a follower has died.
 A write that [may be an append](valid-calls-fail-with-no-fault.md) is refused at more offsets on a host that follows, unless the mount [gets the kernel's inode lock](../followed-sizes.md#raising-under-the-inode-lock).
-Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, and so [lose their write-behind](../followed-sizes.md#measurements). Files that no other host has open cost nothing more.
+Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, so each write [waits for all of them](followed-slice-waited-for-the-drives.md). Files that no other host has open cost nothing more.
 
 **What remains.**
 

@@ -7,6 +7,6 @@ This was a gap in [following a file's size](../followed-sizes.md), and was never
 
 **Cause.** The mount answers a write of 1 MiB or more before it has copied the bytes. An owner does not if the size must be announced, but a write under a range lease did.
 
-**Fix.** Neither does now. Meta also grants no range lease past the end of a file that another host follows, since each write would be published at once.
+**Fix.** Neither does now. The slice [stays buffered](followed-slice-waited-for-the-drives.md).
 
 **Test.** `test_reading_reaches_the_end_of_a_slice_that_another_host_is_writing` in `testing/regressions/test_stale_kernel_state.py`.

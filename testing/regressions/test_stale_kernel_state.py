@@ -351,6 +351,40 @@ def test_reading_reaches_the_end_of_a_slice_that_another_host_is_writing(lab):
         expect(found == b"w", f"the last byte of write {number} reads as {found}")
 
 
+def extend_while_the_drives_are_away(lab):
+    """Host 1 writes up to 16 MiB, and buffers 4 MiB more. Returns a descriptor of host 0."""
+    lab.up(mounts=3)
+    follower = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT)
+    os.pwrite(follower, b"header", 0)
+    writer = os.open(lab.path(1, "file"), os.O_RDWR)
+    os.pwrite(writer, b"w" * 4 * MIB, 12 * MIB)
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    written = attempt(os.pwrite, writer, b"w" * 4 * MIB, 16 * MIB)
+    expect(written == 4 * MIB, f"the write gives {written!r}")
+    return follower
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_slice_extends_a_followed_file_without_waiting_for_the_drives(lab, is_linked):
+    follower = extend_while_the_drives_are_away(lab)
+    lab.signal(signal.SIGCONT, *lab.servers())
+    if is_linked:  # The kernel adopts the size in the answer. A descriptor spares the lookup.
+        os.link(f"/proc/self/fd/{follower}", lab.path(0, "link"), src_dir_fd=follower)
+    found = read_asynchronously(follower, 20 * MIB - 1, 2)
+    expect(found == b"w", f"the last byte reads as {found}")
+
+
+def test_growth_is_followed_below_the_end_of_a_slice_that_was_lost(lab):
+    follower = extend_while_the_drives_are_away(lab)
+    lab.crash("mount-1")
+    lab.signal(signal.SIGCONT, *lab.servers())
+    writer = os.open(lab.path(2, "file"), os.O_WRONLY)
+    assert os.fstat(follower).st_size == 16 * MIB
+    os.pwrite(writer, b"more", 16 * MIB)
+    found = read_asynchronously(follower, 16 * MIB, 10)
+    expect(found == b"more", f"the new bytes read as {found}")
+
+
 @pytest.mark.parametrize("caller", ["hidden", "asynchronous"])
 def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller):
     def write(descriptor, data, offset):

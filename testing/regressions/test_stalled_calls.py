@@ -99,7 +99,6 @@ def test_a_stalled_slice_leaves_other_files_alone(lab):
     os.stat(lab.path(0, "other"))
     reader = os.open(lab.path(1, "checkpoint"), os.O_CREAT | os.O_RDWR)
     os.pwrite(reader, b"header", 0)
-    os.ftruncate(reader, 19 * CHUNK)  # A write that extended the file would not be buffered.
     writer = os.open(lab.path(0, "checkpoint"), os.O_RDWR)
     os.pwrite(writer, bytes(CHUNK), 10 * CHUNK)
     lab.each("pause", *lab.servers())

@@ -396,6 +396,9 @@ impl Core {
         // The reply can overtake that to the commit with which another thread has given the file up.
         inode.wait_while(&mut state, |state| state.is_giving_up_mode).map_err(Error::after_partial_change)?;
         self.apply_info(inode, &mut state, &info, ticket.sent);
+        if changes.size.is_some() {
+            state.following.resized = state.following.resized.max(info.serial);
+        }
         if let Some(owner) = &mut state.owner {
             owner.has_gone_ahead |= changes.then_own;
             state.keep_lease_for_truncate();

@@ -163,7 +163,7 @@ pub(crate) struct Core {
     /// See [`Client::end_stores`].
     pub refuses_pages: AtomicBool,
     /// See [`Client::on_new_size`].
-    pub raise_size: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    pub raise_size: OnceLock<Box<crate::following::RaiseSize>>,
 }
 
 /// A client that has reached the cluster and has no session yet, so it can wait beside the client that it will replace.

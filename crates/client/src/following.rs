@@ -19,6 +19,8 @@ use crate::{Client, Handle, Result};
 /// How often a successor that has been told of a size looks for its mount's callback.
 const CALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+pub(crate) type RaiseSize = dyn Fn(InodeId, Option<u64>) + Send + Sync;
+
 /// This client's part in following one file's size, as a follower and as a writer.
 #[derive(Default)]
 pub(crate) struct Following {
@@ -27,11 +29,15 @@ pub(crate) struct Following {
     /// Meta has answered a request to follow, and `lapses` has not changed since the request.
     is_confirmed: bool,
     lapses: u64,
+    /// Following began under a cached or owned lease, whose release tells meta. So nothing has been missed since.
+    began_under_lease: bool,
     /// Another client may follow. No information older than `queried` says otherwise.
     is_followed: bool,
     queried: Serial,
     /// A lease generation, and a size that the followers have been given during it.
     announced: (u64, u64),
+    /// When this client last set the size. The size in an earlier notice may be too large.
+    pub resized: Serial,
 }
 
 impl Following {
@@ -58,7 +64,7 @@ impl Following {
     }
 
     fn lapse(&mut self) {
-        (self.is_confirmed, self.lapses) = (false, self.lapses + 1);
+        (self.is_confirmed, self.began_under_lease, self.lapses) = (false, false, self.lapses + 1);
     }
 }
 
@@ -74,7 +80,9 @@ impl State {
 impl Client {
     /// Has `raise_size` called, on a thread that holds no locks, when another client has changed the size of a file that
     /// this one follows. That client's call waits for it. Only the first callback is kept.
-    pub fn on_new_size(&self, raise_size: impl Fn(InodeId) + Send + Sync + 'static) {
+    ///
+    /// The callback must fetch the size, unless it is given one. That size is of buffered writes, which a fetch would wait for.
+    pub fn on_new_size(&self, raise_size: impl Fn(InodeId, Option<u64>) + Send + Sync + 'static) {
         self.core.raise_size.get_or_init(|| Box::new(raise_size));
     }
 
@@ -90,14 +98,17 @@ impl Client {
             return Ok(false);
         }
         state.following.handles += 1;
-        self.core.confirm_following(&file.inode, state).map(|_| true)
+        let was_asked = self.core.confirm_following(&file.inode, state)?;
+        state.following.began_under_lease |= !was_asked && state.following.handles == 1;
+        Ok(true)
     }
 
     /// Follows the file again if this client should, and meta may not know: the session has expired, or was a
     /// predecessor's. If this returns true, changes may have been missed.
     pub fn resume_following(&self, inode: InodeId) -> Result<bool> {
         let Some(inode) = self.core.inodes.get(inode) else { return Ok(false) };
-        self.core.confirm_following(&inode, &mut inode.state.lock())
+        let state = &mut inode.state.lock();
+        Ok(self.core.confirm_following(&inode, state)? && !state.following.began_under_lease)
     }
 }
 
@@ -134,11 +145,12 @@ impl Core {
         }
     }
 
-    pub fn answer_size_notice(&self, inode: &Inode, query: Serial) {
+    pub fn answer_size_notice(&self, inode: &Inode, query: Serial, buffered_size: Option<u64>) {
         let follows = || inode.state.lock().following.handles > 0;
         while follows() && inode.session.check_alive().is_ok() {
             if let Some(raise_size) = self.raise_size.get() {
-                raise_size(inode.id);
+                let is_current = inode.state.lock().following.resized < query;
+                raise_size(inode.id, buffered_size.filter(|_| is_current));
                 break;
             }
             std::thread::sleep(CALLBACK_POLL_INTERVAL);

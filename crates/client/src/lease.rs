@@ -346,7 +346,9 @@ impl LeaseHolder for Core {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
-            Notice::SizeChanged { serial, .. } => core.answer_size_notice(&inode, serial),
+            Notice::SizeChanged { serial, buffered_size, .. } => {
+                core.answer_size_notice(&inode, serial, buffered_size)
+            }
             Notice::QuerySize { serial, .. } => {
                 inode.state.lock().following.record_query(serial);
                 let Ok(status) = core.status_for_others(&inode) else { return };

@@ -594,7 +594,7 @@ impl Rig<'_> {
                 Notice::QuerySize { inode, serial: query } => {
                     (vec![], Operation::ReportSize { inode, query, size_and_time: None })
                 }
-                Notice::SizeChanged { inode, serial: query } => {
+                Notice::SizeChanged { inode, serial: query, .. } => {
                     (vec![], Operation::ConfirmSize { inode, query, follows: query.0 % 4 > 0 })
                 }
                 Notice::QueryLocks { inode, serial: query } => {

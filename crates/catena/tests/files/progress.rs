@@ -274,7 +274,7 @@ fn a_writer_that_is_announcing_a_size_can_be_interrupted() {
     let cluster = small_cluster();
     let [follower, writer] = share(&cluster);
     let (tell, told) = std::sync::mpsc::channel();
-    follower.client.on_new_size(move |_| {
+    follower.client.on_new_size(move |_, _| {
         // The follower confirms once the test has dropped the sender.
         let (held, released) = std::sync::mpsc::channel::<()>();
         let _ = tell.send(held);

@@ -130,7 +130,9 @@ impl Client {
             .chain(self.core.release_directory_early(parent));
         let operation = Operation::Link { inode, parent, name: name.to_vec() };
         let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
-        Ok(found.1)
+        // As in a lookup, the kernel adopts the size. The link has been made, so a failure here is not the call's.
+        let is_followed = target.state.lock().following.handles > 0;
+        Ok(is_followed.then(|| self.getattr(inode).ok()).flatten().unwrap_or(found.1))
     }
 
     pub fn unlink(&self, parent: InodeId, name: &[u8]) -> Result<()> {

@@ -4,7 +4,11 @@
 //! followers in a *round*, and answers once each has raised its kernel's size or has expired. One round serves all the
 //! announcements that came before it. A write inside the size that every follower has needs no round.
 //!
+//! A follower fetches the size, which has buffered writes published. So for writes under range leases the notice has the
+//! size, and the round serves only the announcements within that size.
+//!
 //! Invariants:
+//! - A follower is taken to have more than the published size only while a range lease covers the end of such a write.
 //! - A writer skips its announcements only after an inode's information has said that no other client follows.
 //! - A client counts as a follower only once every other writer has answered a query, which ends that permission. A
 //!   client that gives up a cached or owned lease need not wait, because there are no other writers.
@@ -13,7 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
 use catena_wire::meta::{Notice, Serial};
 
 use super::journal::Gate;
@@ -34,8 +38,10 @@ pub struct Followers {
     round: Round,
     awaited: BTreeSet<ClientId>,
     finished: Round,
-    /// The clients whose announcements have waited since the latest round began.
+    /// The clients whose announcements have waited for the followers to fetch the size, since they were last told to.
     announcers: BTreeSet<ClientId>,
+    /// The furthest end that has been announced of a write under a range lease.
+    buffered_size: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +68,8 @@ struct Round {
     size: u64,
     /// A lone announcer is not told of its own change.
     skipped: Option<ClientId>,
+    /// The followers are given `size`, and fetch nothing.
+    is_buffered: bool,
 }
 
 impl Volume {
@@ -97,7 +105,23 @@ impl Volume {
     pub(super) fn cut_followed_sizes(&mut self, inode: InodeId, size: u64) {
         let Some(followers) = self.followers.get_mut(&inode) else { return };
         followers.round.size = followers.round.size.min(size);
+        followers.buffered_size = followers.buffered_size.min(size);
         followers.clients.values_mut().for_each(|it| it.size = it.size.min(size));
+    }
+
+    /// Call once range leases have ended. If their writes were dropped, the file is shorter than was announced.
+    pub(super) fn cut_dropped_sizes(&mut self, inode: InodeId) {
+        let size = self.published_size(inode);
+        let is_dropped =
+            |it: &Followers| it.buffered_size > size && !self.is_buffered(inode, it.buffered_size);
+        if self.followers.get(&inode).is_some_and(is_dropped) {
+            self.cut_followed_sizes(inode, size);
+        }
+    }
+
+    /// Whether a write that ends at `end` has extended the file under a range lease, and has yet to be published.
+    fn is_buffered(&self, inode: InodeId, end: u64) -> bool {
+        end > self.published_size(inode) && self.tree.is_leased(inode, (end - 1) / CHUNK_BYTES as u64)
     }
 
     /// Succeeds once every later change to the size will be announced to `client`.
@@ -135,6 +159,7 @@ impl Volume {
     /// Succeeds once every other follower has answered a round that began after the call arrived, or has the size `end`.
     pub(super) fn announce_size(&mut self, waiter: &Waiter, inode: InodeId, end: Option<u64>) -> Attempt {
         let client = waiter.client;
+        self.followers.get_mut(&inode).into_iter().for_each(|it| _ = it.announcers.remove(&client));
         let must_be_told =
             |(&other, it): (&ClientId, &Follower)| other != client && end.is_none_or(|end| it.size < end);
         if self.may_have_unknown_followers(inode) {
@@ -143,29 +168,39 @@ impl Volume {
             return Ok(());
         }
         let (serial, size) = (self.next_serial(), self.published_size(inode));
+        let buffered_end = end.filter(|&end| self.is_buffered(inode, end));
         let followers = self.followers.entry(inode).or_default();
-        if followers.awaited.is_empty() {
+        if followers.awaited.is_empty() && !followers.round.is_buffered {
             followers.finished = followers.round;
         }
         let finished = followers.finished;
         if finished.serial > waiter.arrived && finished.skipped.is_none_or(|skipped| skipped == client) {
             return Ok(());
         }
-        followers.announcers.insert(client);
+        match buffered_end {
+            Some(end) => followers.buffered_size = followers.buffered_size.max(end),
+            None => _ = followers.announcers.insert(client),
+        }
         if followers.awaited.is_empty() {
-            let skipped = (std::mem::take(&mut followers.announcers).len() == 1).then_some(client);
-            followers.round = Round { serial, size, skipped };
+            let mut announcers = std::mem::take(&mut followers.announcers);
+            let is_buffered = announcers.is_empty();
+            announcers.insert(client);
+            let skipped = (announcers.len() == 1).then_some(client);
+            let buffered_size = is_buffered.then_some(followers.buffered_size);
+            followers.round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
             let told = followers.clients.keys().copied().filter(|&it| Some(it) != skipped);
             let notice = SizeNotice { sent: self.now.moment, inherited: None };
-            Vec::from_iter(told).into_iter().for_each(|it| self.tell_of_size(inode, it, serial, notice));
+            for follower in Vec::from_iter(told) {
+                self.await_size(inode, follower, notice);
+                self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial, buffered_size });
+            }
         }
         Err(AttemptError::Wait(inode))
     }
 
-    fn tell_of_size(&mut self, inode: InodeId, follower: ClientId, serial: Serial, notice: SizeNotice) {
+    fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {
         self.followers.entry(inode).or_default().awaited.insert(follower);
         self.session(follower).size_notices.insert(inode, notice);
-        self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial });
     }
 
     pub(super) fn confirm_size(&mut self, inode: InodeId, client: ClientId, query: Serial, follows: bool) {
@@ -245,7 +280,12 @@ impl Volume {
             // A guest must not gain time by succeeding itself.
             let sent = self.session(successor).size_notices.get(&inode).map_or(sent, |it| it.sent.min(sent));
             let serial = self.next_serial();
-            self.tell_of_size(inode, successor, serial, SizeNotice { sent, inherited: Some(inherited) });
+            self.await_size(inode, successor, SizeNotice { sent, inherited: Some(inherited) });
+            self.notify(
+                successor,
+                Gate::default(),
+                Notice::SizeChanged { inode, serial, buffered_size: None },
+            );
         }
     }
 }

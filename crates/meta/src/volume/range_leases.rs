@@ -70,10 +70,10 @@ impl Volume {
         self.check_shared_writer(client, inode, epoch)?;
         let layout = &self.tree.inodes[&inode].layout;
         let first_hole = needed.clone().find(|&index| layout.place(index).is_none());
-        // A write that extends a followed file is published before it returns, so a lease would only risk an error.
-        let is_announced = needed.end > self.tree.end_index(inode) && self.has_other_follower(inode, client);
-        let Some(start) = first_hole.filter(|_| !is_announced && !self.has_other_appender(inode, client))
-        else {
+        // A lone write that extends a followed file has to wait for its announcement anyway, so a lease would only risk an error.
+        let is_lone =
+            ahead == 0 && needed.end > self.tree.end_index(inode) && self.has_other_follower(inode, client);
+        let Some(start) = first_hole.filter(|_| !is_lone && !self.has_other_appender(inode, client)) else {
             return Ok(0..0);
         };
         if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {
@@ -126,6 +126,7 @@ impl Volume {
         if !bound.is_empty() {
             self.grow(inode, size);
         }
+        self.cut_dropped_sizes(inode);
         Ok(())
     }
 
@@ -212,6 +213,7 @@ impl Volume {
     pub(super) fn drop_range_leases(&mut self, inode: InodeId, client: ClientId) {
         let held = self.tree.range_leases_in(inode, 0..u64::MAX).filter(|(_, holder)| *holder == client);
         Vec::from_iter(held).iter().for_each(|(leased, _)| self.end_range_leases(inode, leased));
+        self.cut_dropped_sizes(inode);
     }
 
     /// Whatever a lease covers outside `indexes` stays leased.

@@ -49,7 +49,10 @@ impl Growth {
             inode_locks: Arc::default(),
         });
         let (told, weak): (Weak<Self>, _) = (Arc::downgrade(&growth), Arc::downgrade(&growth));
-        growth.client.on_new_size(move |inode| told.upgrade().iter().for_each(|it| it.catch_up(inode)));
+        growth.client.on_new_size(move |inode, buffered_size| match (told.upgrade(), buffered_size) {
+            (Some(growth), Some(size)) => growth.raise_to_buffered(inode, size),
+            (growth, _) => growth.iter().for_each(|growth| growth.catch_up(inode)),
+        });
         let repeat = move || {
             while weak.upgrade().inspect(|growth| growth.poll_open_files()).is_some() {
                 std::thread::sleep(INTERVAL);
@@ -67,7 +70,12 @@ impl Growth {
 
     /// Raises the remembered size to include every write that has returned.
     pub fn catch_up(&self, inode: InodeId) {
-        self.raise(inode, Client::getattr);
+        self.raise(inode, true, || self.client.getattr(inode));
+    }
+
+    fn raise_to_buffered(&self, inode: InodeId, size: u64) {
+        let with_size = |published: Attributes| Attributes { size: published.size.max(size), ..published };
+        self.raise(inode, true, || self.client.published_attributes(inode).map(with_size));
     }
 
     /// A file that is open for writing is left out unless it is mapped, so that writers do not poll meta.
@@ -82,22 +90,29 @@ impl Growth {
             {
                 self.catch_up(inode);
             } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
-                self.raise(inode, Client::published_attributes);
+                self.raise(inode, false, || self.client.published_attributes(inode));
             }
         }
     }
 
-    /// Raises the remembered size to what `getattr` gives.
-    fn raise(&self, inode: InodeId, getattr: fn(&Client, InodeId) -> catena_client::Result<Attributes>) {
+    /// Raises the remembered size to what `getattr` gives. `is_current` says that it includes the announced writes.
+    fn raise(
+        &self,
+        inode: InodeId,
+        is_current: bool,
+        getattr: impl Fn() -> catena_client::Result<Attributes>,
+    ) {
         if self.files.nodes_to_raise(inode, u64::MAX).is_empty() || self.client.is_immutable(inode) {
             return;
         }
         let fetched_after = Instant::now();
-        let Ok(found) = getattr(&self.client, inode) else { return };
-        self.files.void_smaller_sizes(inode, found.size, fetched_after);
+        let Ok(found) = getattr() else { return };
+        if is_current {
+            self.files.void_smaller_sizes(inode, found.size, fetched_after);
+        }
         for node in self.files.nodes_to_raise(inode, found.size) {
             let _raising = self.raising.read();
-            let fetch = || getattr(&self.client, inode).errno();
+            let fetch = || getattr().errno();
             let _ = self.files.raise_for_other_host(node, fetch, || self.exclude_writes(inode, node));
         }
     }

@@ -192,6 +192,8 @@ pub enum Notice {
         inode: InodeId,
         /// Orders this notice among the volume's grants and notices.
         serial: Serial,
+        /// The size that writes under range leases have reached. Fetching it instead would have them published.
+        buffered_size: Option<u64>,
     },
 }
 

@@ -12,7 +12,9 @@ fn followed_file(rig: &mut Rig) -> InodeInfo {
 }
 
 fn confirm(rig: &mut Rig, client: ClientId, follows: bool) {
-    let [Notice::SizeChanged { inode, serial }] = rig.notices(client)[..] else { panic!("not told once") };
+    let [Notice::SizeChanged { inode, serial, .. }] = rig.notices(client)[..] else {
+        panic!("not told once")
+    };
     rig.call(client, Operation::ConfirmSize { inode, query: serial, follows }).unwrap();
 }
 
