@@ -16,7 +16,6 @@ The kernel repeats read-ahead by itself, with the new version. If that read is o
 
 **What remains.** An overtaken read of the last page alone, if its caller is hidden or is not in `sendfile`, `splice` or `copy_file_range`. It may be a page fault, which
 would give `SIGBUS` for valid bytes, so it is answered. Nor does the mount notice when one of this host's writes to another page overtakes the read.
-Read-ahead of a single page past the end can also overtake the answer for the last page.
 The zeros last until the next `stat` or `open`. No message lets the mount lower the remembered size.
 
 **Test.** `test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened`

@@ -231,7 +231,10 @@ impl Adapter {
             } else if length == 0 {
                 self.device.count_as_drop(node);
             }
-        } else if length == 0 && bytes.end - bytes.start > rustix::param::page_size() as u64 {
+        } else if length == 0
+            && (bytes.end - bytes.start > rustix::param::page_size() as u64
+                || !self.files.repeats_read_past_end(node, bytes))
+        {
             // The answer for the last page has been noted, but may not have reached the kernel.
             return Err(Errno::INTR);
         }
