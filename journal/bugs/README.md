@@ -282,6 +282,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |
 | [Python: SIGTERM could still lose writes that had returned](python-sigterm-misses-writes.md) | broken promise |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
+| [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |

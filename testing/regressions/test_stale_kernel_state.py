@@ -1008,6 +1008,60 @@ def test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened(
         expect(end == size, f"splice gives {end - size} bytes past the end")
 
 
+def test_splice_stops_at_the_end_although_read_ahead_has_one_more_page(lab):
+    lab.up()
+    threads, cores = f"/proc/{lab.pid('mount-0')}/task", os.sched_getaffinity(0)
+    busy_core = {random.choice(list(cores))}
+
+    def starve_some_threads():
+        os.sched_setaffinity(0, busy_core)
+        while True:
+            for thread in map(int, os.listdir(threads)):
+                is_starved = random.random() < 0.2
+                with contextlib.suppress(OSError):
+                    os.sched_setaffinity(thread, busy_core if is_starved else cores)
+                    os.sched_setscheduler(thread, os.SCHED_IDLE if is_starved else 0, os.sched_param(0))
+            end = time.monotonic() + 0.03
+            while time.monotonic() < end:
+                pass
+
+    in_process(starve_some_threads)
+    # The kernel's third window of read-ahead ends after 28 pages.
+    size = 28 * PAGE - 100
+    for number in range(200):
+        here, there = lab.paths(f"file-{number}")
+        write_file(there, b"")
+        os.truncate(there, 29 * PAGE)
+        ours, end = os.open(here, os.O_RDONLY), 0
+        os.truncate(there, size)
+        while found := spliced(ours, end, 2 * PAGE):
+            end += len(found)
+        os.close(ours)
+        expect(end == size, f"splice gives {end - size} bytes past the end")
+
+
+def test_a_raise_waits_for_the_mounts_own_memory_map(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(lab.path(0, "ballast"), bytes(100 * MIB))
+
+    def hold_the_map():
+        control = os.open(f"/proc/{lab.pid('mount-0')}/clear_refs", os.O_WRONLY)
+        while True:
+            os.write(control, b"4")
+
+    for _ in range(2):
+        in_process(hold_the_map)
+    for _ in range(60):
+        write_file(here, b"")
+        ours, theirs = os.open(here, os.O_RDWR), os.open(there, os.O_WRONLY)
+        os.pwrite(theirs, b"theirs", 0)
+        written = attempt(AsyncIo.write(ours, b"T", 0).wait, False)
+        expect(written == 1, f"an asynchronous write at the old size gives {written!r}")
+        os.close(ours)
+        os.close(theirs)
+
+
 def test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core(lab):
     lab.up()
     here, there = lab.paths("file")

@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use super::is_linux_at_least;
 use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The second is counted in steps, so that a pause of this whole process uses up only one of them.
@@ -15,6 +16,8 @@ const STEP: Duration = Duration::from_millis(10);
 /// A caller can give the thread as much to read as it likes.
 const MAX_RUN_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// Each kernel function that waits for a page, or for its write-back, has one of these in its name.
+const PAGE_WAITS: [&str; 4] = ["folio", "page", "fuse", "request_wait"];
 
 /// Runs `work` on another thread, and gives up on it once it has slept for a second, so that the request is answered in
 /// any case. That answer is what lets the other thread end.
@@ -52,7 +55,7 @@ pub fn with_extensible_deadline<T: Send + 'static>(
 /// whether `work` has finished.
 pub fn until_blocked(work: impl FnOnce() + Send + 'static) -> bool {
     let Some(thread) = WatchedThread::start(work) else { return false };
-    // A page fault of the thread's own looks the same, but not for long.
+    // A page fault of the thread's own can look the same, but not for long.
     let (mut times_blocked, mut slept) = (0, Duration::ZERO);
     while times_blocked < 3 && slept < STEPS * STEP {
         match thread.outcome.recv_timeout(POLL_INTERVAL) {
@@ -60,7 +63,8 @@ pub fn until_blocked(work: impl FnOnce() + Send + 'static) -> bool {
             outcome => return outcome.is_ok(),
         }
         let Some((state, _)) = thread.look() else { return false };
-        times_blocked = if state == ThreadState::Blocked { times_blocked + 1 } else { 0 };
+        times_blocked =
+            if state == ThreadState::Blocked && thread.may_await_page() { times_blocked + 1 } else { 0 };
         if state != ThreadState::Runnable {
             slept += POLL_INTERVAL;
         }
@@ -85,6 +89,14 @@ impl<T: Send + 'static> WatchedThread<T> {
         };
         std::thread::Builder::new().name("may-block".into()).spawn(run).ok()?;
         Some(Self { outcome, directory })
+    }
+
+    /// Only the function in which the thread sleeps tells that from a wait for this process's memory map, which a thread
+    /// that has no core can hold for long. Kernels before Linux 5.16 may not show the function.
+    fn may_await_page(&self) -> bool {
+        let function = self.directory.get().and_then(|it| std::fs::read_to_string(it.join("wchan")).ok());
+        function.is_none_or(|it| PAGE_WAITS.iter().any(|word| it.contains(word)))
+            || !is_linux_at_least((5, 16))
     }
 
     /// `None` if the thread has computed for too long.
