@@ -178,7 +178,7 @@ def expect_to_be_whole(lab, point, descriptor):
     found = attempt(os.pread, descriptor, 4, 0)
     expect(found == b"data", f"a read gives {found!r}")
     expect(attempt(os.fsync, descriptor) is None, "an unsynced write was lost")
-    expect(eventually(lambda: len(running_for(point)) == 2), "the mount is not two processes")
+    expect(eventually(lambda: len(running_for(point)) == 3), "the mount is not two processes and a guard")
 
 
 def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_processes(lab):
@@ -276,6 +276,7 @@ def test_a_standby_that_was_frozen_starts_no_second_serving_process(lab):
     os.kill(old, signal.SIGSTOP)
     lab.spawn(lab.binary, "remount", point)
     os.kill(standby := await_process(point, b"=standby"), signal.SIGSTOP)
+    guard = await_process(point, b"CATENA_GUARD=")
     orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
     assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
     os.close(orders)
@@ -292,7 +293,8 @@ def test_a_standby_that_was_frozen_starts_no_second_serving_process(lab):
     wait_until(lambda: supervisor not in running_for(point), "the supervisor has died")
     os.kill(standby, signal.SIGCONT)
     expect(
-        eventually(lambda: running_for(point) == [serving]), "the standby takes over beside a live process"
+        eventually(lambda: set(running_for(point)) == {serving, guard}),
+        "the standby takes over beside a live process",
     )
     os.kill(serving, signal.SIGCONT)
     expect_to_be_whole(lab, point, descriptor)
