@@ -13,6 +13,9 @@ without the stores. Meta says so (`CheckReadersWait`) once each other holder has
 nothing until it has applied its stores and given the ownership up again, and meta puts new readers behind all of them.
 A truncate that leaves a drop unfinished takes ownership before it returns.
 
+If two hosts had stores at once, one's `munmap` returned before the other's drop had ended, and a *mapping* there still showed the old bytes. Neither can wait for the other's whole drop, which needs the answers.
+So each now leaves only its first write-back unanswered, which keeps `munmap` waiting, drops all its other pages, and tells meta. That write-back is answered when every such host has done so.
+
 **What remains.** `msync`, `fsync` and `close` are enough in all of these cases.
 
 - A host that is cut off until its lease ends must drop its pages, and so answer their write-backs. Failing them would lose the stores.
@@ -20,10 +23,11 @@ A truncate that leaves a drop unfinished takes ownership before it returns.
   unmaps a page before it locks it. But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too.
   That trades one stale read for another, so it was not kept.
 - The answer is also given after 20 s, and under a meta leader of the last release. A new leader does not know which requests were to go first.
-- If two hosts have stores at once, one's `munmap` can return before the other's drop has ended. Until then, a *mapping* there can show the old bytes.
+- If two hosts have stores at once, the pages of the unanswered write-back stay a moment longer. `sendfile` can read them, and so can a load if they are over about a hundred.
+  Other pages stay if their drop stalls for a second, as it does during a truncate on that host.
 
 **Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out. Its write-backs meanwhile
 take places in the kernel's queue, which all files share.
 
-**Test.** `test_another_host_sees_the_stores_after_munmap` and `test_every_host_sees_the_stores_after_munmap_during_a_drop` in
+**Test.** `test_another_host_sees_the_stores_after_munmap`, `test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_hosts_munmap` and `test_every_host_sees_the_stores_after_munmap_during_a_drop` in
 `testing/regressions/test_mapped_stores.py`. `test_another_host_sees_the_stores_after_munmap_on_a_host_that_stays_cut_off` is expected to fail.

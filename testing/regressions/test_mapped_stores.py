@@ -359,6 +359,43 @@ def test_every_host_sees_the_stores_after_munmap_during_a_drop(lab, case):
         expect(found == [[b"s"] * 2] * storing, f"munmap has returned, and the other hosts read {found}")
 
 
+@pytest.mark.parametrize("modified", [10, 4000])
+def test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_hosts_munmap(lab, modified):
+    lab.up(mounts=3)
+    last = modified * PAGE
+    for trial in range(5):
+        paths = [lab.path(host, f"file-{trial}") for host in range(3)]
+        write_file(paths[2], bytes(last + PAGE))
+        os.utime(paths[2], (0, 0))
+        ours, theirs = (Mapping(opened(path), last + PAGE) for path in paths[:2])
+        theirs.load(0, last + PAGE)
+        theirs.store(0, b"t" * last)
+        ours.store(last, b"new")
+        ours.unmap()
+        found = theirs.load(last, 3)
+        expect(found == b"new", f"munmap has returned, and another host's mapping has {found}")
+        theirs.sync()
+        assert read_file(paths[2], 0, last + 3) == b"t" * last + b"new"
+
+
+def test_a_page_whose_own_write_back_waits_is_current_after_another_hosts_munmap(lab):
+    lab.up(mounts=3)
+    size, last = 1000 * PAGE, 999 * PAGE
+    for trial in range(8):
+        paths = [lab.path(host, f"file-{trial}") for host in range(3)]
+        write_file(paths[2], bytes(size))
+        os.utime(paths[2], (0, 0))
+        ours, theirs = (Mapping(opened(path), size) for path in paths[:2])
+        ours.store(0, b"o" * (last - PAGE))
+        ours.store(last + PAGE - 3, b"new")
+        theirs.store(last - 1, b"tt")
+        sync = in_thread(theirs.sync)
+        ours.unmap()
+        found = theirs.load(last + PAGE - 3, 3)
+        expect(found == b"new", f"munmap has returned, and another host's mapping has {found}")
+        sync.result()
+
+
 def test_a_host_with_modified_pages_can_truncate_the_file(lab):
     lab.up()
     ours, mapping, theirs = mapped_by_one_host(lab, "new")

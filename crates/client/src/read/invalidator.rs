@@ -5,6 +5,7 @@ use catena_wire::ThreadPool;
 use parking_lot::{Condvar, Mutex};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crate::{Result, interrupt};
@@ -16,10 +17,14 @@ pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`crate::Client::on_held_up_drop`].
     pub go_around: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    /// See [`crate::Client::on_held_write_back`].
+    pub drop_other_pages: OnceLock<Box<DropOtherPages>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
     finished: Condvar,
     pool: Arc<ThreadPool>,
 }
+
+type DropOtherPages = dyn Fn(InodeId, Range<u64>) + Send + Sync;
 
 /// The drops of one file that have not finished.
 #[derive(Default)]
@@ -36,6 +41,7 @@ impl Default for Invalidator {
         Self {
             callback: OnceLock::new(),
             go_around: OnceLock::new(),
+            drop_other_pages: OnceLock::new(),
             unfinished: Mutex::default(),
             finished: Condvar::new(),
             pool: ThreadPool::new("invalidation", THREADS),

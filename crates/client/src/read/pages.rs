@@ -18,6 +18,7 @@
 //! A lease can also be lost: it runs out, meta revokes it, or the drop takes too long. The pages are then *stale*
 //! until a drop in the background has finished.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::ThreadId;
@@ -121,6 +122,12 @@ impl Client {
     /// hold the drop up, and wait for none.
     pub fn on_held_up_drop(&self, go_around: impl Fn(InodeId) + Send + Sync + 'static) {
         self.core.inodes.invalidator.go_around.get_or_init(|| Box::new(go_around));
+    }
+
+    /// Has `drop_others` called while the write-back of a range is left unanswered, and all other write-backs are answered. It
+    /// must drop the pages outside that range, and give up if that stalls.
+    pub fn on_held_write_back(&self, drop_others: impl Fn(InodeId, Range<u64>) + Send + Sync + 'static) {
+        self.core.inodes.invalidator.drop_other_pages.get_or_init(|| Box::new(drop_others));
     }
 
     /// For a read whose bytes are kept as pages. The lease has yet to be acquired.

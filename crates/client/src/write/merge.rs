@@ -9,6 +9,7 @@
 //!
 //! - The file's pages are being dropped. The drop waits for the answer, and ownership may wait for the drop. `munmap`
 //!   returns with the answer, so under a cached lease meta must first say that every host's reads now wait for this one.
+//!   If another host has stores too, each leaves one write-back unanswered until both have dropped their other pages.
 //! - This host owns the file, and has memory to spare. It applies the queue before it gives the file up.
 //!
 //! Such a write-back counts as an unsynced write, and this host's later calls on the file wait for it. Pages are read
@@ -120,9 +121,7 @@ impl State {
 
     /// Whether a drop must wait until other hosts have stopped reading. One of stale pages waits for nothing.
     fn must_stop_readers(&self) -> bool {
-        self.mode == LeaseMode::Cached
-            && self.covers_pages()
-            && self.write_backs.readers_wait != Some(self.lease_generation)
+        self.mode == LeaseMode::Cached && self.covers_pages()
     }
 }
 
@@ -151,7 +150,8 @@ impl Client {
             let (core, inode) = (core.clone(), inode.clone());
             self.core.tasks.run(move || core.empty_write_backs(&inode));
         }
-        state.write_backs.queue.push_back(Arc::new(WriteBack { file: file.clone(), range, merge, _credit }));
+        let write_back = WriteBack { file: file.clone(), range: range.clone(), merge, _credit };
+        state.write_backs.queue.push_back(Arc::new(write_back));
         core.inodes.watch(inode, state);
         if !state.covers_pages() || !inode.session.is_valid() {
             state.write_backs.uncover();
@@ -171,7 +171,7 @@ impl Client {
         if must_wait(state) && !is_dropping() {
             state.drop_pages(false);
         }
-        let waited = waited.and_then(|()| core.stop_readers(inode, state, number));
+        let waited = waited.and_then(|()| core.stop_readers(inode, state, number, range));
         if state.write_backs.applied < number {
             state.write_backs.answered = state.write_backs.answered.max(number);
             state.mark_unsynced()?;
@@ -189,17 +189,60 @@ impl Client {
 
 impl Core {
     /// Waits until no other host can read the file without the write-back `number`, if that can be had.
-    fn stop_readers(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, number: u64) -> Result<()> {
-        let must_wait = |state: &State| state.write_backs.applied < number && state.must_stop_readers();
+    fn stop_readers(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        number: u64,
+        range: Range<u64>,
+    ) -> Result<()> {
+        let is_unseen = |state: &State| state.write_backs.applied < number && state.must_stop_readers();
         let generation = Some(state.lease_generation);
-        if must_wait(state)
-            && std::mem::replace(&mut state.write_backs.readers_asked, generation) != generation
-        {
+        let is_first = is_unseen(state)
+            && state.write_backs.readers_wait != generation
+            && std::mem::replace(&mut state.write_backs.readers_asked, generation) != generation;
+        if is_first {
             // The call does not return while meta is out of reach, and the pages must go when their lease ends.
-            let inode = inode.clone();
-            self.tasks.run(move || ask_about_readers(&inode, generation));
+            let (core, inode) = (self.clone(), inode.clone());
+            self.tasks.run(move || core.ask_about_readers(&inode, generation, range));
         }
-        inode.wait_while(state, |state| must_wait(state) && state.write_backs.readers_asked == generation)
+        inode.wait_while(state, |state| {
+            let WriteBacks { readers_asked, readers_wait, .. } = state.write_backs;
+            is_unseen(state) && readers_asked == generation && (is_first || readers_wait != generation)
+        })
+    }
+
+    /// Asks meta until other hosts' reads wait, and their pages have gone. It cannot be known after an error, as from a leader
+    /// of protocol version 7. The write-back of `held` is answered only after this.
+    fn ask_about_readers(&self, inode: &Inode, generation: Option<u64>, held: Range<u64>) {
+        let is_needed =
+            |state: &State| Some(state.lease_generation) == generation && !state.write_backs.is_empty();
+        let answer_others = |state: &mut State| {
+            if is_needed(state) {
+                state.write_backs.readers_wait = generation;
+            }
+            inode.changed.notify_all();
+        };
+        let (ends_at, mut interval) = (Moment::now() + MAX_WAIT_FOR_READERS, FIRST_READERS_INTERVAL);
+        let mut has_dropped_pages = false;
+        while Moment::now() < ends_at && is_needed(&inode.state.lock()) {
+            match inode.session.call(Operation::CheckReadersWait { inode: inode.id, has_dropped_pages }) {
+                // The other host's drop may be waiting for this one.
+                Ok(Reply::StillMapped) if !has_dropped_pages => {
+                    answer_others(&mut inode.state.lock());
+                    self.inodes.invalidator.drop_other_pages.get().inspect(|it| it(inode.id, held.clone()));
+                    (has_dropped_pages, interval) = (true, FIRST_READERS_INTERVAL);
+                }
+                Ok(Reply::StillRead | Reply::StillMapped) => {
+                    std::thread::sleep(interval);
+                    interval = MAX_READERS_INTERVAL.min(2 * interval);
+                }
+                _ => break,
+            }
+        }
+        let state = &mut *inode.state.lock();
+        state.write_backs.readers_asked.take_if(|it| Some(*it) == generation);
+        answer_others(state);
     }
 
     /// Runs until the file's queue is empty.
@@ -312,26 +355,6 @@ impl Core {
         let is_current = state.lease_generation == lease_generation && inode.session.is_valid();
         is_current.then(|| outcome.map(|()| bytes)).transpose()
     }
-}
-
-/// Asks meta until other hosts' reads wait. It cannot be known after an error, as from a leader of protocol version 7.
-fn ask_about_readers(inode: &Inode, generation: Option<u64>) {
-    let is_needed =
-        |state: &State| Some(state.lease_generation) == generation && !state.write_backs.is_empty();
-    let (ends_at, mut interval) = (Moment::now() + MAX_WAIT_FOR_READERS, FIRST_READERS_INTERVAL);
-    let is_read = || {
-        matches!(inode.session.call(Operation::CheckReadersWait { inode: inode.id }), Ok(Reply::StillRead))
-    };
-    while is_read() && Moment::now() < ends_at && is_needed(&inode.state.lock()) {
-        std::thread::sleep(interval);
-        interval = MAX_READERS_INTERVAL.min(2 * interval);
-    }
-    let state = &mut *inode.state.lock();
-    if is_needed(state) {
-        state.write_backs.readers_wait = generation;
-    }
-    state.write_backs.readers_asked.take_if(|it| Some(*it) == generation);
-    inode.changed.notify_all();
 }
 
 /// Removes the first `count` write-backs from the queue.

@@ -68,7 +68,15 @@ impl Volume {
                     let (since, arrived) = (self.now.moment, Serial(self.serial));
                     let calls = self.session(client).tickets.len();
                     self.attempt(
-                        Waiter { client, sequence, operation, since, arrived, is_scheduled: false },
+                        Waiter {
+                            client,
+                            sequence,
+                            operation,
+                            since,
+                            arrived,
+                            is_scheduled: false,
+                            has_dropped_pages: false,
+                        },
                         Some(calls),
                     );
                 }
@@ -335,8 +343,17 @@ impl Volume {
             &Operation::SetWriter { inode, is_writer, report } => {
                 return self.set_writer(client, inode, is_writer, report).map(|()| Reply::Done);
             }
-            Operation::CheckReadersWait { inode } => {
-                return Ok(if self.do_readers_wait(client, *inode) { Reply::Done } else { Reply::StillRead });
+            &Operation::CheckReadersWait { inode, has_dropped_pages } => {
+                if has_dropped_pages {
+                    self.waiters.note_dropped_pages(inode, client);
+                }
+                return Ok(if !self.do_readers_wait(client, inode) {
+                    Reply::StillRead
+                } else if self.has_other_mapper(client, inode) {
+                    Reply::StillMapped
+                } else {
+                    Reply::Done
+                });
             }
             Operation::AwaitFence { inode } => {
                 return self.await_fence(*inode, Some(client)).map(|()| Reply::Done);

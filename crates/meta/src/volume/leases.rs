@@ -259,6 +259,13 @@ impl Volume {
         storing.contains(&client) && Right::MODES.iter().all(is_unused)
     }
 
+    /// Whether a client other than `client` may still have pages of the file under a cached lease.
+    pub(super) fn has_other_mapper(&self, client: ClientId, inode: InodeId) -> bool {
+        let waiting = self.waiters.on(inode).unwrap_or_default();
+        let has_dropped = |holder| waiting.iter().any(|it| it.client == holder && it.has_dropped_pages);
+        self.leases.holders_of(inode, Right::Cached).any(|holder| holder != client && !has_dropped(holder))
+    }
+
     /// Whether a session that has not come back since the failover may hold the right.
     fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
         if !self.sessions.is_any_unreclaimed() || inode >= self.first_own_inode {

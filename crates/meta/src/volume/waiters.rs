@@ -25,6 +25,8 @@ pub struct Waiter {
     pub arrived: Serial,
     /// The leader itself made the call, for a scheduled snapshot, so it has no session.
     pub is_scheduled: bool,
+    /// For a call that waits to write back stores: see [`Operation::CheckReadersWait`].
+    pub has_dropped_pages: bool,
 }
 
 impl Waiter {
@@ -117,6 +119,11 @@ impl Waiters {
     pub fn with_stores(&self, inode: InodeId) -> BTreeSet<ClientId> {
         let first = self.on(inode).into_iter().flatten().take_while(|it| it.is_for_stores());
         first.filter(|it| matches!(it.operation, Operation::Acquire { .. })).map(|it| it.client).collect()
+    }
+
+    pub fn note_dropped_pages(&mut self, inode: InodeId, client: ClientId) {
+        let first = self.parked.get_mut(&inode).into_iter().flatten().take_while(|it| it.is_for_stores());
+        first.filter(|it| it.client == client).for_each(|it| it.has_dropped_pages = true);
     }
 
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].

@@ -121,6 +121,8 @@ impl Adapter {
         let (notified, held_up, evicting) = (files.clone(), files.clone(), files.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         client.on_held_up_drop(move |inode| held_up.drop_usable_pages(inode));
+        let holding = files.clone();
+        client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {

@@ -605,6 +605,23 @@ impl Files {
         with_deadline(move || page_reads.drop_other_pages(&device, node, &bytes));
     }
 
+    /// For a drop that waits for the write-back of `held`. It gives up after a second in which no other has been answered, as
+    /// when a truncate waits for that one.
+    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
+        let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
+        for node in self.nodes_with_pages(inode) {
+            let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
+            let sides = [0..held.start, end..u64::MAX];
+            let drop_all =
+                move || sides.iter().for_each(|side| page_reads.drop_other_pages(&device, node, side));
+            let count = || self.get(node).map(|file| file.write_backs_ended);
+            let mut ended = count();
+            with_extensible_deadline(drop_all, |_| std::mem::replace(&mut ended, count()) != ended);
+        }
+        // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
+        self.go_around(self.nodes_with_pages(inode), &held);
+    }
+
     /// For a drop that is held up: drops the pages that it has yet to reach.
     pub fn drop_usable_pages(&self, inode: InodeId) {
         self.go_around(self.nodes_with_pages(inode), &(0..u64::MAX));

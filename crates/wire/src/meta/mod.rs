@@ -742,10 +742,14 @@ pub enum Operation {
         query: Serial,
     },
     /// Asks whether every read of the file now waits for the caller's request for [`Want::WriteBack`]. It never waits
-    /// itself: the answer is [`Reply::StillRead`] if some client can still read under its lease.
+    /// itself: the answer is [`Reply::StillRead`] if some client can still read under its lease, and
+    /// [`Reply::StillMapped`] if only the pages of a client that has stores too are left.
     CheckReadersWait {
         /// The file that has been stored to.
         inode: InodeId,
+        /// The caller has dropped all its pages but those of one write-back.
+        #[serde(default)]
+        has_dropped_pages: bool,
     },
     /// Says whether the client has a descriptor that appends to the file. While it has, no other client may buffer
     /// writes to the file. Waits for those that have returned already.
@@ -1037,6 +1041,8 @@ pub enum Reply {
     StillRead,
     /// Answers [`Operation::ResumeWriting`] if the write must be committed before it returns.
     WriteThrough,
+    /// Answers [`Operation::CheckReadersWait`] if reads wait, but another client's mappings may still show older bytes.
+    StillMapped,
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

@@ -124,8 +124,15 @@ impl Volume {
         };
         self.scheduler.run = Some(Run { called_at: Some(self.now.moment), ..run });
         let (since, arrived) = (self.now.moment, Serial(self.serial));
-        let waiter =
-            Waiter { client: ClientId(0), sequence: u64::MAX, operation, since, arrived, is_scheduled: true };
+        let waiter = Waiter {
+            client: ClientId(0),
+            sequence: u64::MAX,
+            operation,
+            since,
+            arrived,
+            is_scheduled: true,
+            has_dropped_pages: false,
+        };
         self.attempt(waiter, None);
     }
 
