@@ -190,6 +190,13 @@ impl Adapter {
             return outcome.map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
+        match header.opcode {
+            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => {
+                self.check_kept_pages(Check::File(InodeId(header.node)))
+            }
+            opcode::SYNCFS => self.check_kept_pages(Check::All),
+            _ => {}
+        }
         Ok(Some(match header.opcode {
             opcode::READ => self.answer_read(node, header, arguments.take()?, call, memory)?,
             opcode::WRITE => {
@@ -269,11 +276,6 @@ impl Adapter {
     /// For requests whose answer is always a few bytes.
     fn answer_small(&self, node: u64, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
-        match header.opcode {
-            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
-            opcode::SYNCFS => self.check_kept_pages(Check::All),
-            _ => {}
-        }
         match header.opcode {
             opcode::MKNOD => self.mknod(header, node, arguments.take()?, arguments.name()?),
             opcode::SYMLINK => self.symlink(header, node, arguments.name()?, arguments.name()?),
