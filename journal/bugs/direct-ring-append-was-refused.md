@@ -9,5 +9,6 @@ and an old entry had once made it [append the wrong write](noappend-write-is-app
 
 **Fix.** The kernel keeps the caller of a write that extends the file, so such a request belongs to the thread's present call. The mount now looks in the rings if the request ends past every remembered size,
 or if the thread sleeps in the kernel's function for that wait (`fuse_direct_IO`).
+A plain write at an old size was refused in the same way. Its entry now always counts, because it must also have the request's offset.
 
-**Test.** `test_a_direct_append_through_a_ring_is_not_refused_because_its_process_uses_io_submit` in `testing/regressions/test_inspected_callers.py`.
+**Test.** `test_a_direct_append_through_a_ring_is_not_refused_because_its_process_uses_io_submit` and the test after it, in `testing/regressions/test_inspected_callers.py`.

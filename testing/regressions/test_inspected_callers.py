@@ -566,6 +566,18 @@ def test_a_direct_append_through_a_ring_is_not_refused_because_its_process_uses_
     expect((outcome, found) == (4, b"theirsours"), f"{outcome} left {found}")
 
 
+def test_a_direct_overwrite_through_a_ring_is_not_refused_because_its_process_uses_io_submit(lab):
+    lab.up()
+    checked(libc.syscall(AsyncIo.SETUP, 1, ctypes.byref(c_long())))
+    for number in range(10):
+        here, there = lab.paths(f"file-{number}")
+        descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+        write_file(there, b"theirs", 0)
+        os.fstat(descriptor)
+        outcome, found = write_through_ring(lab, descriptor, b"ours", 0, 0), read_file(there)
+        expect((outcome, found) == (4, b"oursrs"), f"{outcome} left {found}")
+
+
 @pytest.mark.parametrize(
     ("reused", "offset"),
     [

@@ -161,8 +161,11 @@ impl Received<'_> {
             SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok(),
             // A ring's write with `O_DIRECT` needs no worker.
             _ if caller_waits || caller::waits_in_asynchronous_write(self.header.pid) => memory.in_rings(),
-            // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer.
-            _ if memory.may_use_io_submit() => None,
+            // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer. An
+            // append's entry would fit at any offset.
+            _ if memory.may_use_io_submit() => {
+                memory.in_rings().map(|all| all.into_iter().filter(|write| !self.is_append(write)).collect())
+            }
             _ => memory.in_rings(),
         }
         .unwrap_or_default()
