@@ -17,6 +17,10 @@ So does a copy out of a mapping. Each page is current when it is read, and `read
   So a call can begin, wait for its socket and go on, and the mount hears nothing of it. A copy out of a mapping is no call at all.
 - Failing a later page would only make the call return short, and its caller would then send the new bytes after the old ones all the same.
 
-Use `read`, or a lock, if the file may be overwritten meanwhile.
+Two experiments on Linux 7.3 confirm this. A `sendfile` of 1 MiB of cached pages finished while the mount's process was stopped, so it made no request.
+And a mount was built that kept the lease for as long as any thread that had read a page of the file was in `sendfile`. That gave one version in the test below, but the other host's write waited until the socket was read, 15 s later.
+It still mixed two versions if the caller was hidden, or if another thread had read the pages. So it would let any reader hang the writers and not keep the promise, and it was not kept.
+
+On ext4 and tmpfs the same test mixes two writes too. Use `read`, or a lock, if the file may be overwritten meanwhile.
 
 **Test.** `test_one_sendfile_gives_one_version_of_a_chunk` in `testing/regressions/test_stale_kernel_state.py`, which is expected to fail.
