@@ -179,8 +179,9 @@ impl Server {
         self.workers.adapter.prepare_hand_over();
         let flush_time = began.elapsed();
         let (stopped_at, _no_raises) = self.quiesce()?;
+        let quiesce_time = stopped_at.elapsed();
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
-        tracing::info!(?flush_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
+        tracing::info!(?flush_time, ?quiesce_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
 

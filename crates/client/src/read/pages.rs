@@ -212,6 +212,13 @@ impl Client {
         is_valid && !self.core.inodes.invalidator.is_stale(inode)
     }
 
+    /// If not, the file's lease could go back without a drop.
+    pub fn may_have_pages(&self, inode: InodeId) -> bool {
+        // A drop takes the place of the flag under the inode's lock, so the flag must be read first.
+        self.core.inodes.get(inode).is_none_or(|inode| inode.state.lock().pages.may_exist)
+            || self.core.inodes.invalidator.is_dropping(inode)
+    }
+
     /// Whether pages of the file have been read since their last drop, and none is being read under a lease now.
     pub fn has_settled_pages(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| {

@@ -64,7 +64,7 @@ impl Adapter {
 
     /// Call after [`Self::hand_over`], before any lease goes back.
     pub fn drop_last_pages(&self) {
-        self.mapped.drop_pages(&self.device);
+        self.mapped.drop_pages(&self.device, |node| self.client.may_have_pages(self.nodes.inode(node)));
     }
 
     /// Starts the work that waits for requests to be served, and so must not hold up the start.

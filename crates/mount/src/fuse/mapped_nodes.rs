@@ -108,12 +108,16 @@ impl MappedNodes {
         }
     }
 
-    /// Drops the nodes' pages while no request is being served.
-    pub fn drop_pages(&self, device: &Arc<Device>) {
+    /// Drops the pages of the nodes that `may_have_pages`, while no request is being served.
+    pub fn drop_pages(&self, device: &Arc<Device>, may_have_pages: impl Fn(u64) -> bool) {
         let count = self.words()[COUNT].load(SeqCst) as usize;
         let entries = self.words()[FIRST_ENTRY..].chunks(2).take(count);
         let nodes = entries.map(|entry| (entry[0].load(SeqCst), entry[1].load(SeqCst)));
-        drop_usable_pages(device, nodes.filter(|&(node, _)| node != 0), &(0..u64::MAX));
+        drop_usable_pages(
+            device,
+            nodes.filter(|&(node, _)| node != 0 && may_have_pages(node)),
+            &(0..u64::MAX),
+        );
     }
 }
 

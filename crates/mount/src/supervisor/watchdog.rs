@@ -35,6 +35,6 @@ impl Watchdog {
     }
 
     pub fn drop_pages(&self) {
-        self.nodes.drop_pages(&self.device);
+        self.nodes.drop_pages(&self.device, |_| true);
     }
 }
