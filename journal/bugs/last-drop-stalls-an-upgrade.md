@@ -1,4 +1,4 @@
-# An upgrade of a mount stalled calls for over a second if files were mapped
+# The last drop of mapped pages made an upgrade stop all calls for a second
 
 **Status:** fixed. **Kind:** broken promise. **Area:** hangs and stalls.
 
@@ -8,5 +8,6 @@
 every such page. One page fault locks 32 pages, it takes about a millisecond to see that a drop has stopped, and the mount watched one drop at a time.
 
 **Fix.** It watches 32 at a time. In nine upgrades under chaos the drop then took 0.14 s at most, and the longest call 0.56 s.
+It also leaves out the files whose pages have all been dropped already, as a recall does. On a slower machine, upgrades [still miss the limit](some-stalls-exceed-their-targets.md).
 
 **Test.** `catena-test chaos DIR --overlap 1 --faults upgrade`, on a machine that has eight cores to spare. CI does not run that with its limit, because a busy machine adds as much as the bug did.

@@ -17,6 +17,11 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
 - On a network of 48 Mbit/s that all nodes share, one of 27 appends still took over 10 s (10.7 s). It crosses that network four times, and the manager's trials of the links, which look faulty when they are
   this slow, add 32 connections for about half of the time. The limit also cannot help where hundreds of hosts each send one chunk, and the experiment with 400 hosts has not been repeated.
   An append needs priority in the network.
+- **Chaos has not passed for 20 minutes with its limits on stalls.** On eight cores of a busy virtual machine, four of six rounds of two minutes passed, and the other two broke only those limits:
+  - Upgrades stalled calls for 1.03 and 1.58 s. A handover stops calls for 0.2 to 0.6 s there, and the successor needs 0.1 s more. The hosts that map a contended file then take their turns again. With the files that have no pages
+    left out of the drop, six of ten series of upgrades still had a call of 1.0 to 1.5 s. In that run a read took 1.4 s with no fault.
+  - A server died 3.1 s after another's link had become slow, and an append took 7.9 s, where the limit is 6 s. That run's logs were not kept. In a repeat that took 6.1 s, the link was taken out after 3.4 s,
+    the dead server was evicted after 4.9 s, and the calls that had queued needed the rest.
 - A failover leaves under a second of the 3 s for calls that have queued, and machines that are short of processor time can need more. A shorter lease would evict starved servers sooner.
 - The upgrade that took 1.5 s with a million files in the kernel's cache has not been traced.
 - The `EIO` [was never explained](../eio-under-starvation.md), because that run kept no log.
