@@ -12,12 +12,12 @@ Only an unsynced write excuses a failed read. The model test of snapshots has it
 has a test again.
 Zeros and failed pages in chaos's mapped files of fixed size are judged, and no longer replaced by a `pread`. While a host's write is in doubt, the races check every other write that it reads.
 Their [search](../races.md) decides all but about four rounds in a thousand, and not all but a few in a hundred. In most rounds, a thread that will not write opens the file only to read, so that another host's owner buffers beside it.
+A write [beside a healthy host's descriptor for writing](healthy-host-hears-of-another-hosts-loss.md) excuses no error there, unless it may be a slice or the meta leader may have changed.
 Meta's simulation and its fuzzer report descriptors for writing. The simulation checks that no owner buffers beside one, or unknown to meta, and caught each of four mistakes that we planted by hand. None of this uncovered a bug.
 
 **What remains.**
 
 - While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
-- The races let a healthy host's sync report a frail host's loss even if it had the file [open for writing](healthy-host-hears-of-another-hosts-loss.md). Meta's simulation checks that rule.
 - In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
 - CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
 - CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.

@@ -133,6 +133,10 @@ pub struct Call {
     pub may_crash: bool,
     /// Besides those crashes, its host may have been silent past its lease.
     pub is_also_silenced: bool,
+    /// The meta leader may have changed. A new one learns only gradually who has a file open for writing.
+    pub meta_may_fail: bool,
+    /// Its round writes so much that a writer may get range leases.
+    pub may_be_slice: bool,
     /// Its caller was killed before it returned.
     pub was_killed: bool,
     pub thread: usize,

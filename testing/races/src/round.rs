@@ -13,7 +13,7 @@ use rustix::fs::FallocateFlags;
 use crate::Random;
 use crate::history::{Answer, Call, Geometry, NAMES, Opening, Request};
 use crate::host::{File, Folder, Host, Status};
-use crate::script::{Focus, Script, Setting};
+use crate::script::{Focus, LARGE_BYTES, Script, Setting};
 
 /// The hosts that a lane's rounds may use, and how fast those rounds run.
 #[derive(Clone, Copy)]
@@ -22,6 +22,7 @@ pub struct Cast<'a> {
     /// It takes part in every round.
     pub frail: Option<&'a Host>,
     pub is_slow: bool,
+    pub meta_may_fail: bool,
 }
 
 impl<'a> Cast<'a> {
@@ -42,7 +43,9 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
     let mut random = Random::seed_from_u64(seed);
     let (setting, name) = (Setting::draw(focus, cast.is_slow, &mut random), seed.to_string());
     let began = Instant::now();
-    let racer = |host, thread, new| Racer::take(host, thread, &name, new, setting.geometry, began);
+    let racer = |host, thread, new| {
+        Racer::take(host, thread, &name, new, setting.geometry, began, cast.meta_may_fail)
+    };
     let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));
     // A round cannot go on if its first calls fail, as they may in a crash.
     let mut founder =
@@ -82,6 +85,7 @@ struct Racer<'a> {
     folder: Box<dyn Folder>,
     file: Option<Box<dyn File>>,
     is_locked: bool,
+    meta_may_fail: bool,
     geometry: Geometry,
     began: Instant,
     calls: Vec<Call>,
@@ -95,9 +99,20 @@ impl<'a> Racer<'a> {
         new: bool,
         geometry: Geometry,
         began: Instant,
+        meta_may_fail: bool,
     ) -> Result<Self> {
         let folder = host.folder(name, new).with_context(|| format!("{} cannot enter {name}", host.name))?;
-        Ok(Self { host, thread, folder, file: None, is_locked: false, geometry, began, calls: Vec::new() })
+        Ok(Self {
+            host,
+            thread,
+            folder,
+            file: None,
+            is_locked: false,
+            meta_may_fail,
+            geometry,
+            began,
+            calls: Vec::new(),
+        })
     }
 
     fn follow(mut self, mut script: Script) -> Vec<Call> {
@@ -152,6 +167,8 @@ impl<'a> Racer<'a> {
             is_frail: self.host.is_frail,
             may_crash: self.host.may_crash,
             is_also_silenced: self.host.is_also_silenced,
+            meta_may_fail: self.meta_may_fail,
+            may_be_slice: self.geometry.cell_bytes >= LARGE_BYTES,
             was_killed: killer.is_raised(),
             thread: self.thread,
             inode,

@@ -133,9 +133,10 @@ fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
         None => 1,
     };
     for kind in (0..kinds_of_lane).flat_map(|kind| std::iter::repeat_n(kind, config.lanes.into())) {
+        let meta_may_fail = config.has(Fault::Meta);
         repeat(&stage, &reporter, move |stage| {
             let frail = stage.frail.as_ref().filter(|_| kind > 0);
-            stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1 })
+            stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1, meta_may_fail })
         });
     }
     let frail = Kind::Mount.node(if config.has_frail_mount() {

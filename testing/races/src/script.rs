@@ -85,7 +85,7 @@ const NAMINGS: &[(Kind, u32)] = &[
 /// for meta, and writes of whole chunks.
 const CELL_BYTES: &[(u64, u32)] =
     &[(8, 80), (1000, 40), (4096, 40), (5000, 40), (65_536, 6), (262_144, 2), (1 << 20, 1)];
-const LARGE_BYTES: u64 = 65_536;
+pub const LARGE_BYTES: u64 = 65_536;
 const MAX_WRITE: usize = 5;
 /// With a write's length on top, the 16 MiB up to which a call is atomic.
 const MAX_READ: usize = 11;

@@ -102,6 +102,7 @@ fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
     };
     let earlier = || calls.iter().filter(|other| other.is_frail && other.time.start <= call.time.end);
     let may_be_unsynced = |it: &Call| match it.request {
+        _ if !call.is_frail && !call.meta_may_fail && is_beside_a_writer(it, calls) => false,
         // A new meta leader assumes that each writer of a log which does not return had appends pending.
         Request::Write { .. } | Request::Append { .. } => !is_synchronous(it, calls) || is_log(it, calls),
         _ => call.is_frail && it.request.changes_contents(),
@@ -109,6 +110,20 @@ fn may_be_first_report(call: &Call, calls: &[Call]) -> bool {
     let changes = || earlier().filter(|it| is_about(it) && (creates(it) || may_be_unsynced(it)));
     earlier().any(is_nameless)
         || changes().any(|it| creates(it) || writes(it)) && changes().any(|it| !is_settled(it))
+}
+
+/// Whether a host that is not frail had the file open for writing all through a change, which could then not be buffered.
+/// Writes that add up to a slice still could.
+fn is_beside_a_writer(change: &Call, calls: &[Call]) -> bool {
+    let on_file = || calls.iter().filter(|it| it.inode == change.inode);
+    let is_closed = |open: &Call| {
+        let own = on_file().filter(|it| (&it.host, it.thread) == (&open.host, open.thread));
+        own.filter(|it| matches!(it.request, Request::Close))
+            .any(|close| (open.time.end..=change.time.end).contains(&close.time.start))
+    };
+    let opens = on_file().filter(|it| matches!(it.request, Request::Open(_, opening) if !opening.read_only));
+    let mut opens = opens.filter(|it| !it.is_frail && it.errno().is_none());
+    !change.may_be_slice && opens.any(|open| open.time.end < change.time.start && !is_closed(open))
 }
 
 /// The calls that the call's thread has made through the descriptor, from this call back to the `open`.

@@ -13,6 +13,8 @@ fn call(thread: usize, time: Range<u64>, request: Request, answer: Answer) -> Ca
         is_frail: false,
         may_crash: false,
         is_also_silenced: false,
+        meta_may_fail: false,
+        may_be_slice: false,
         was_killed: false,
         thread,
         inode: Some(7),
@@ -183,9 +185,24 @@ fn another_host_reports_only_unsynced_writes_and_only_once() {
 }
 
 #[test]
+fn no_loss_is_reported_of_a_write_beside_a_descriptor_for_writing() {
+    let may_report = |read_only, closed_at: u64, meta_may_fail| {
+        let calls = [
+            call(1, 0..1, Request::Open('a', Opening { read_only, ..Opening::default() }), Answer::Done),
+            call(1, closed_at..closed_at + 1, Request::Close, Answer::Done),
+            Call { is_frail: true, ..write(0, 4..5, 0, 1..3) },
+            Call { meta_may_fail, ..call(2, 8..9, Request::Sync, Answer::Failed(libc::EIO)) },
+        ];
+        may_report_a_loss(&calls[3], &calls)
+    };
+    assert!(!may_report(false, 6, false));
+    assert!(may_report(true, 6, false) && may_report(false, 2, false) && may_report(false, 6, true));
+}
+
+#[test]
 fn a_descriptor_that_was_open_repeats_a_report_once() {
-    let open =
-        call(1, 0..1, Request::Open('a', Opening { create: true, ..Opening::default() }), Answer::Done);
+    let opening = Opening { create: true, read_only: true, ..Opening::default() };
+    let open = call(1, 0..1, Request::Open('a', opening), Answer::Done);
     let report = |thread, time| call(thread, time, Request::Sync, Answer::Failed(libc::EIO));
     let lost = Call { is_frail: true, ..write(0, 2..3, 0, 1..3) };
     let history = [open, lost, report(2, 4..5), report(1, 6..7), report(1, 8..9)];
