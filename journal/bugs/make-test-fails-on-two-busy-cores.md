@@ -19,14 +19,19 @@ Beside twelve sequential writers, a direct read of that disk took 13 ms and not 
 The hedges were reproduced with four copies of that test at a nice value of 12, beside twelve busy loops on two cores. In 20 runs it counted up to 61, with a median of about 12.
 With the fix it counted at most 10. The cost: for up to 2 s after a slow handshake, a read that the budget cannot hedge may wait 0.5 s for a frozen server, and not 0.15 s.
 
-**What remains.** No run on two busy cores has yet passed as a whole. In one, the machine had up to 15 runnable threads for each core, and four tests failed. None saw a wrong answer or lost data.
+**Later runs** failed with no wrong answer, and each time something in the test's own processes was late. Chaos counted mapped calls as hung. The manager's status did not arrive within 3 s.
+Three conformance checks reached their limit of 600 s. In the races, a mount went unheard for longer than its lease, and gave `EIO`.
 
-- Two chaos tests counted calls that took 92 to 210 s as hung, and one of them did not finish its audit. In the other, the median call took 0.5 s. The 16 slowest calls of each run all went through a mapping.
-  Chaos keeps all of a host's mappings in one process, so they probably queued for its memory lock, which `mmap` and page faults hold while they wait for the mount. A process for each mapping has not been tried.
-- In two tests of `crates/catena/tests/files/repair.rs`, the manager did not give its status within the 3 s that the lab allows. Why has not been traced.
+**Cause.** Each node of a lab has its own session, and Linux shares the processors equally between sessions. All of `make test` is one more. That includes the tests' clients, the conformance programs, and the relay
+that carries every message of the races. With two runs of chaos beside two other labs, that session got 8% of one core. Its threads waited 60 to 450 ms each time they woke, and the nodes' threads about 10 ms.
 
-In the next, with less other work on those cores, every Rust test passed, but three conformance checks were still running at their limit of 600 s, beside the other lanes of `make test`.
-Alone on those cores, all the checks took 55 s, and 67 s with the previous release.
+That this caused each of those failures is inferred. We starved the races in the same way four times, and no lease ran out. The relay's threads then waited up to 200 ms on average, and the mounts' keep-alive threads under 2 ms.
+That thread has its own connections, and shares no queue with reads or writes. It has no raised priority. On one core with 64 busy callers and 12 busy loops it waited 78 ms on average, and kept its lease.
+
+**Fix.** With fewer than eight cores, `scripts/test` runs chaos, the fleet and the races one at a time, after the other tests on labs. Conformance follows, and then the unit tests. No test's limits or workload changed.
+The threads of chaos then waited about 2 ms.
+
+**What remains.** No run on two cores has yet been seen to pass as a whole.
 
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.
