@@ -22,6 +22,7 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
     left out of the drop, six of ten series of upgrades still had a call of 1.0 to 1.5 s. In that run a read took 1.4 s with no fault.
   - A server died 3.1 s after another's link had become slow, and an append took 7.9 s, where the limit is 6 s. That run's logs were not kept. In a repeat that took 6.1 s, the link was taken out after 3.4 s,
     the dead server was evicted after 4.9 s, and the calls that had queued needed the rest.
+    The first run's seed (804955) gave 6.3 s when it was run again. Before these fixes, the same pair of faults took up to 8.1 s.
 - A failover leaves under a second of the 3 s for calls that have queued, and machines that are short of processor time can need more. A shorter lease would evict starved servers sooner.
 - The upgrade that took 1.5 s with a million files in the kernel's cache has not been traced.
 - The `EIO` [was never explained](../eio-under-starvation.md), because that run kept no log.
