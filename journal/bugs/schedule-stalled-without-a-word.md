@@ -7,6 +7,9 @@
 **Cause.** A new leader must hear from each host, or let its session expire, before it changes what that host may have cached. A leader that hears from no host at all
 expires none for five minutes, because the fault may be its own. The schedule's call waited for that, and only a call that had ended could count as failed.
 
-**Fix.** A schedule whose call has waited for 30 s counts as failing, with the reason, until its run ends. The wait itself stays: the hosts may be alive, and ending it would drop their unsynced writes.
+**Fix.** A schedule whose call has waited for 30 s counts as failing, with the reason, until its run ends.
+
+The bug was the silence. The wait is intended, and [documented](../../docs/snapshots.md#schedules): meta cannot tell dead hosts from a fault in its own network, and expiring live ones would drop their unsynced writes.
+The schedule goes on by itself after five minutes, or sooner once any host is heard.
 
 **Test.** `a_schedule_that_waits_for_silent_hosts_says_so_until_it_goes_on` in `crates/meta/src/volume/tests/snapshots/schedules.rs`.

@@ -16,7 +16,7 @@ asynchronous write, likewise sends the size and the handle, as `ftruncate` does.
 [put bytes in the wrong place](hidden-append-landed-in-the-wrong-place.md). Nor can the mount have the kernel repeat the call unseen: `fuse_dev_do_write` rejects
 the error numbers that restart a system call. The `ESTALE` remains because the kernel repeats a call only once (`retry_estale`).
 
-A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size could be let through. It is refused on purpose: the only evidence would be the mount's record of the kernel's sizes, and
+A hidden `RWF_NOAPPEND` write at an offset that was never a remembered size could be let through. It is refused on purpose [until it is repeated](ring-repeats-a-refused-write.md): the only evidence would be the mount's record of the kernel's sizes, and
 [an error in that record](../ambiguous-writes.md) would then make an ordinary append overwrite data, where now it fails.
 
 A host that [follows a file's size](../followed-sizes.md) has a current remembered size, so its hidden callers' appends and writes at the end succeed. An old size is forgotten if the mount
@@ -28,7 +28,10 @@ The mount cannot tell it from [a read into those pages](read-into-a-mapping-lose
 `test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file` in `testing/regressions/test_mapped_stores.py` is expected to fail.
 
 A hidden caller's write that lies past the end, because another host has truncated the file, can be refused once too. The previous release accepted it, and so [misplaced appends](hidden-append-landed-in-the-wrong-place.md).
-Programs that use C's `stdio` do not repeat the call, so give `O_APPEND` (`>>`) to a log that another host empties.
+Its request equals that of an `RWF_APPEND` write, which belongs at the new end. Telling the kernel the new size would not help a write that has begun, and a busy log always has one.
+Answering with a count of 0 would make C's `stdio` try again, but Go and Rust take that for an error, and a program that ignores the count would lose its bytes.
+`stdio` does not repeat the call after `EINTR`, so give `O_APPEND` (`>>`) to a log that another host empties, as logrotate's `copytruncate` does.
+`test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied` in `testing/regressions/test_stale_kernel_state.py` is expected to fail.
 
 **Test.** `test_hosts_that_follow_a_file_can_write_its_slices_in_any_order`, `test_a_hidden_callers_valid_call_succeeds` and
 `test_a_file_can_be_shortened_after_a_write_was_refused` in `testing/regressions/test_stale_kernel_state.py`. The `ESTALE` has no test here, because

@@ -601,16 +601,22 @@ def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused
     expect((outcome, found) == (1, old[:offset] + b"X" + old[offset + 1 :]), f"{outcome} left {found}")
 
 
-@known_issue("ring-repeats-a-refused-write", sometimes=True)
-def test_a_refused_write_through_a_ring_is_not_sent_again_and_again(lab):
+@pytest.mark.parametrize(
+    ("offset", "length"),
+    [
+        (100, 1),
+        (20 * MIB, 1),
+        pytest.param(100, 9 * MIB, marks=known_issue("ring-repeats-a-refused-write", sometimes=True)),
+    ],
+)
+def test_a_refused_write_through_a_ring_is_not_sent_again_and_again(lab, offset, length):
     require_flags(RWF_NOAPPEND)
     lab.up(mounts=1, hidden_callers=True)
     path = lab.path(0, "file")
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
-    write = in_thread(write_through_ring, lab, descriptor, b"X", 100, RWF_NOAPPEND, "vector")
-    # This write's submission waits for the mount, which must therefore not stay stopped.
-    wait_until(lambda: lab.signal(signal.SIGCONT, "mount-0") or write.has_ended(0.2), "the write ends")
-    assert (write.result(), read_file(path)) in [(-errno.EOPNOTSUPP, b""), (1, bytes(100) + b"X")]
+    outcome = write_through_ring(lab, descriptor, b"X" * length, offset, RWF_NOAPPEND)
+    allowed = [(-errno.EOPNOTSUPP, b""), (length, bytes(offset) + b"X" * length)]
+    assert (outcome, read_file(path)) in allowed
     with urllib.request.urlopen(f"http://{lab.flag('mount-0', '--metrics-listen')}/metrics") as reply:
         writes = int(reply.read().split(b'catena_mount_call_seconds_count{kind="write"}')[1].split()[0])
     expect(writes <= 2, f"the mount served the write {writes} times")

@@ -627,6 +627,24 @@ def test_hidden_callers_move_directories_while_another_host_moves_them_too(lab):
     expect(os.stat("..").st_ino == lab.path(1, place).stat().st_ino, ".. is not the present parent")
 
 
+def test_dot_dot_works_while_another_host_keeps_moving_the_directory(lab):
+    lab.up()
+    for name in ("x/job", "y"):
+        lab.path(1, name).mkdir(parents=True)
+    parents = {lab.path(1, name).stat().st_ino for name in "xy"}
+    os.chdir(lab.path(0, "x/job"))
+
+    def move_back_and_forth():
+        for old, new in [("x", "y"), ("y", "x")] * 300:
+            os.rename(lab.path(1, f"{old}/job"), lab.path(1, f"{new}/job"))
+
+    mover = in_process(move_back_and_forth)
+    while not mover.has_ended():
+        found = attempt(lambda: os.stat("..").st_ino)
+        expect(found in parents, f".. gives {found!r}")
+    mover.result()
+
+
 @known_issue("dot-dot-leads-to-the-old-parent")
 def test_getcwd_is_right_before_any_path_is_used(lab):
     lab.up()
@@ -813,15 +831,29 @@ def test_a_hidden_callers_valid_call_succeeds(lab, call, access):
     expect(isinstance(outcome, int), f"{call} gives {outcome!r}")
 
 
-@known_issue("hidden-caller-cannot-truncate-twice", sometimes=True)
-def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab):
+@pytest.mark.parametrize("is_covered", [False, True])
+def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab, is_covered):
     lab.up(hidden_callers=True)
-    here, there = lab.paths("log")
-    log = os.open(there, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    here = f"/proc/{os.getpid()}/fd/{os.open(lab.path(0, ''), os.O_PATH)}/log"
+    log = os.open(lab.path(1, "log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    if is_covered:  # The mount then cannot take the kernel's inode lock.
+        lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
     for turn in range(10):
         os.write(log, b"record")
         done = lab.run("truncate", "--size=0", here, check=False)
         expect(done.status == 0, f"turn {turn} gives {done.stderr}")
+        assert os.fstat(log).st_size == 0
+
+
+@known_issue("valid-calls-fail-with-no-fault")
+def test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("log")
+    log = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.write(log, b"first")
+    os.truncate(there, 0)
+    outcome = attempt(lambda: checked(libc.write(log, b"second", 6)))
+    expect(outcome == 6, f"the write gives {outcome!r}")
 
 
 def test_a_store_over_another_hosts_synced_write_succeeds(lab):

@@ -54,6 +54,9 @@ impl Adapter {
         if !is_retry && let Some(successor) = self.files.transfer_dentry(inode, node, header.uid) {
             return Err(self.retries.request(header.pid, Some(successor)));
         }
+        if OpenOptions::from_flags(request.flags).write && !self.client.is_open_for_writing(inode) {
+            self.growth.repeat_doubtful_raise(inode, node);
+        }
         self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
         if follows(request.flags) {
@@ -343,18 +346,20 @@ impl Adapter {
         if is_past_size && !follows_refusal {
             if self.files.may_have_had_size(node, offset) {
                 expected_size = Some(offset);
-            } else if found.map_or(write.has_o_append(), |kind| kind == WriteKind::Append) {
-                // Its earlier part has failed, if it has one.
-                return Err(if found.is_some() { Errno::IO } else { Errno::OPNOTSUPP });
+            } else if *found == Some(WriteKind::Append) {
+                // Its earlier part has failed.
+                return Err(Errno::IO);
             }
         }
         if expected_size == Some(offset) {
             stored.set(PartOutcome::WrittenAtSize);
         }
-        // No append can come at this offset, so the call used `RWF_NOAPPEND`. If the caller's request cannot be found to
-        // confirm that, the write fails as on a kernel without the flag.
-        if write.has_o_append() && expected_size.is_none() && found.is_none() {
-            return Err(Errno::OPNOTSUPP);
+        // No append can begin at this offset.
+        let is_unconfirmed_noappend = write.has_o_append()
+            && expected_size.is_none_or(|size| size != offset && !follows_refusal)
+            && found.is_none();
+        if is_unconfirmed_noappend {
+            self.confirm_noappend(node, header, *id)?;
         }
         let is_full = u64::from(request.size) >= self.device.full_part_bytes();
         let may_be_part =
@@ -370,6 +375,7 @@ impl Adapter {
             if may_be_part { self.client.keep_append_whole(handle, part, call_bytes) } else { Ok(None) }
         };
         let write_kind = LazyCell::new(|| match *found {
+            None if is_unconfirmed_noappend => WriteKind::Offset,
             None if write.has_o_append() && self.files.may_be_awaited_append(node, offset) => {
                 WriteKind::Append
             }
@@ -416,6 +422,19 @@ impl Adapter {
             }
         }
         outcome
+    }
+
+    /// For a hidden caller's write that seems to have `RWF_NOAPPEND`. It fails as on a kernel without the flag, unless it
+    /// keeps its offset when it is repeated. io_uring repeats it by itself after that error, up to 128 times.
+    fn confirm_noappend(&self, node: u64, header: InHeader, write: WriteId) -> Result<()> {
+        if self.files.repeats_whole_write(node, write) {
+            return Ok(());
+        }
+        // With the true size in the kernel, a repeated append would replace nothing.
+        self.files.end_change();
+        self.files.getattr(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
+        self.files.expect_repetition(node, write);
+        Err(Errno::OPNOTSUPP)
     }
 
     fn has_next_part(&self, node: u64, header: InHeader) -> bool {

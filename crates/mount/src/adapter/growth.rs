@@ -78,6 +78,14 @@ impl Growth {
         self.raise(inode, true, || self.client.published_attributes(inode).map(with_size));
     }
 
+    /// Call before a file is opened for writing, unless it is so already. The size that a hidden caller's truncate has left
+    /// would otherwise stay possible, and a second truncate to it would be refused.
+    pub fn repeat_doubtful_raise(&self, inode: InodeId, node: u64) {
+        if self.files.await_hidden_update(node, || self.take_lock(node)) {
+            self.catch_up(inode);
+        }
+    }
+
     /// A file that is open for writing is left out unless it is mapped, so that writers do not poll meta.
     fn poll_open_files(&self) {
         let mut is_writable = BTreeMap::<InodeId, bool>::new();
@@ -117,13 +125,17 @@ impl Growth {
         }
     }
 
-    /// Without the lock, a later write at the old size is [ambiguous](crate::kernel::sizes).
-    fn exclude_writes(&self, inode: InodeId, node: u64) -> Option<InodeLock> {
+    fn take_lock(&self, node: u64) -> Option<InodeLock> {
         let may_wait = |waited| {
             let limit = if self.files.is_resizing(node) { MAX_WAIT_FOR_CALL } else { MAX_WAIT_FOR_LOCK };
             waited < limit && !self.is_quiescing.load(Relaxed)
         };
-        let lock = self.client.is_open_for_writing(inode).then(|| self.inode_locks.take(node, may_wait))?;
+        self.inode_locks.take(node, may_wait)
+    }
+
+    /// Without the lock, a later write at the old size is [ambiguous](crate::kernel::sizes).
+    fn exclude_writes(&self, inode: InodeId, node: u64) -> Option<InodeLock> {
+        let lock = self.client.is_open_for_writing(inode).then(|| self.take_lock(node))?;
         if lock.is_none() {
             // The raise is about to hide the answer. A call that has only just been answered may be about to end.
             self.is_call_unfinished(inode, node, |part| part.answered_at.elapsed() >= MAX_WAIT_FOR_LOCK);

@@ -300,13 +300,11 @@ impl Adapter {
                 let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
                 // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
                 client.await_current_pages(inode).errno()?;
-                if !was_just_found {
-                    self.correct_parent(node, header, &found)?;
-                }
+                let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
                 self.nodes.note_owners(node, &found);
                 self.apply_new_mode(node, header, &found);
                 self.check_getattr(node, header, &found)?;
-                self.last_directories.note_getattr(header.pid, node, &found);
+                self.last_directories.note_getattr(header.pid, node, &found, parent);
                 Ok(if client.is_immutable(inode) {
                     immutable::attr_reply(found)
                 } else {

@@ -46,6 +46,14 @@ struct Move {
     returned_for: Option<Dentry>,
 }
 
+/// A directory's parent. A removed directory has none.
+enum Place {
+    /// The kernel needs no correction.
+    Known(Option<InodeId>),
+    /// The kernel has another parent.
+    Moved(InodeId),
+}
+
 impl Mover {
     pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
         Self {
@@ -72,17 +80,19 @@ impl Mover {
         current.as_mut().filter(|current| current.thread == thread).map(|it| it.has_arrived = true).is_some()
     }
 
-    /// The parent of the directory `node`, if the kernel has another. A removed directory has none.
-    fn new_parent(&self, node: u64) -> Result<Option<InodeId>> {
+    fn place(&self, node: u64) -> Result<Place> {
         let Some(known) = self.nodes.parent_node(node).map(|it| self.nodes.inode(it)) else {
-            return Ok(None);
+            return Ok(Place::Known(None));
         };
         let inode = self.nodes.inode(node);
         // The name is usually cached, which `..` never is.
         if VolumeId::of(inode) != VolumeId::of(known) || self.known_name(node, known)?.is_some() {
-            return Ok(None);
+            return Ok(Place::Known(Some(known)));
         }
-        Ok(self.find(inode, b"..")?.filter(|&found| found != known && found != inode))
+        Ok(match self.find(inode, b"..")?.filter(|&found| found != inode) {
+            Some(found) if found != known => Place::Moved(found),
+            found => Place::Known(found),
+        })
     }
 
     /// The name of `node`, if that is still its name in `parent`.
@@ -147,9 +157,12 @@ impl Mover {
         names.iter().rev().try_fold(root, |directory, name| open_child(&directory, name))
     }
 
-    /// Fails with `ESTALE` if another attempt may work.
-    fn attempt(&self, node: u64) -> Result<()> {
-        let Some(parent) = self.new_parent(node)? else { return Ok(()) };
+    /// Returns the parent. Fails with `ESTALE` if another attempt may work.
+    fn attempt(&self, node: u64) -> Result<Option<InodeId>> {
+        let parent = match self.place(node)? {
+            Place::Known(parent) => return Ok(parent),
+            Place::Moved(parent) => parent,
+        };
         // If the new name has a node of its own by now, processes may be using that. The old node then gets a name that
         // does not exist, which is enough for `..`.
         let is_name_taken = self.nodes.has_other_node_in(node, parent);
@@ -162,7 +175,7 @@ impl Mover {
         let dentry = without_descriptors(|| self.look_up(node, parent, &names, name, is_name_taken))?;
         // Saving the node can need the recovery table's descriptor.
         self.nodes.end_move(node, dentry, !is_name_taken);
-        Ok(())
+        Ok(Some(parent))
     }
 
     /// Has the kernel find `node` as `name` in `parent`, which `names` lead to. Returns the node's new dentry.
@@ -189,8 +202,8 @@ impl Mover {
         Ok(dentry)
     }
 
-    /// Returns `false` if it is worth trying again later.
-    fn run(&self, node: u64) -> bool {
+    /// Returns `None` if it is worth trying again later, and otherwise the parent, if the kernel knows it now.
+    fn run(&self, node: u64) -> Option<Option<InodeId>> {
         let _turn = self.turn.lock();
         for _ in 0..MAX_ATTEMPTS {
             match self.attempt(node) {
@@ -199,12 +212,12 @@ impl Mover {
                     tracing::info!(
                         "the kernel keeps the old parent of a directory that another host moved: {errno}"
                     );
-                    return true;
+                    return Some(None);
                 }
-                Ok(()) => return true,
+                Ok(parent) => return Some(parent),
             }
         }
-        false
+        None
     }
 }
 
@@ -229,24 +242,32 @@ fn open_child(directory: &OwnedFd, name: &[u8]) -> Result<OwnedFd> {
 }
 
 impl Adapter {
-    /// Call before `GETATTR` is answered with `found`, unless its thread has just looked the node up.
-    pub(super) fn correct_parent(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
+    /// Call before `GETATTR` is answered with `found`, unless its thread has just looked the node up. Returns the
+    /// directory's parent, if it has had to be checked and the kernel knows it.
+    pub(super) fn correct_parent(
+        &self,
+        node: u64,
+        header: InHeader,
+        found: &Attributes,
+    ) -> Result<Option<InodeId>> {
         let is_linked_directory = found.kind == Kind::Directory && found.links > 0;
         // A move changes the directory's `ctime`.
         if !is_linked_directory
             || self.mover.is_own(header.pid)
             || !self.nodes.may_have_moved(node, found.changed)
         {
-            return Ok(());
+            return Ok(None);
         }
         let mover = self.mover.clone();
-        // The caller may hold a lock that the move needs.
-        if !self.has_left(node)?
-            || self.directory_waits.run_for(header.uid, move || Some(mover.run(node))) == Some(true)
-        {
-            self.nodes.note_place_checked(node, found.changed);
+        let outcome = match mover.place(node)? {
+            // The caller may hold a lock that the move needs.
+            Place::Moved(_) => self.directory_waits.run_for(header.uid, move || mover.run(node)),
+            Place::Known(parent) => Some(parent),
+        };
+        if outcome.is_some() {
+            self.nodes.note_place_checked(node, Some(found.changed));
         }
-        Ok(())
+        Ok(outcome.flatten())
     }
 
     /// The reply to a lookup, if it is the one that moves a directory.
@@ -265,6 +286,6 @@ impl Adapter {
 
     /// Whether the directory `node` is now in another directory than the kernel believes.
     pub(super) fn has_left(&self, node: u64) -> Result<bool> {
-        Ok(self.mover.new_parent(node)?.is_some())
+        Ok(matches!(self.mover.place(node)?, Place::Moved(_)))
     }
 }

@@ -26,25 +26,25 @@ const MAX_THREADS: usize = 1 << 16;
 /// What each thread has just done on its way along a path.
 #[derive(Default)]
 pub struct LastDirectories {
-    /// The directory's node for which it has just sent `GETATTR`.
-    nodes: Mutex<HashMap<u32, u64>>,
+    /// The directory's node for which it has just sent `GETATTR`, and the parent if that request has checked it.
+    nodes: Mutex<HashMap<u32, (u64, Option<InodeId>)>>,
     /// The threads that have found a symbolic link through `..` since they were last refused.
     led_upwards: Mutex<HashSet<u32>>,
 }
 
 impl LastDirectories {
     /// Threads outside the mount's PID namespace look alike, and so are left out.
-    pub fn note_getattr(&self, thread: u32, node: u64, found: &Attributes) {
+    pub fn note_getattr(&self, thread: u32, node: u64, found: &Attributes, parent: Option<InodeId>) {
         if found.kind == Kind::Directory && !caller::is_in_other_namespace(thread) {
             let mut threads = self.nodes.lock();
             if threads.len() >= MAX_THREADS {
                 threads.clear();
             }
-            threads.insert(thread, node);
+            threads.insert(thread, (node, parent));
         }
     }
 
-    pub fn take(&self, thread: u32) -> Option<u64> {
+    pub fn take(&self, thread: u32) -> Option<(u64, Option<InodeId>)> {
         self.nodes.lock().remove(&thread)
     }
 }
@@ -69,13 +69,17 @@ impl Adapter {
 
     /// Call before `GETATTR` is served. Fails if the caller may have reached `node` through an outdated `..`.
     pub(super) fn check_parent(&self, node: u64, header: InHeader) -> Result<()> {
-        let Some(child) =
-            self.last_directories.take(header.pid).filter(|&it| self.nodes.parent_node(it) == Some(node))
-        else {
+        let Some((child, checked_parent)) = self.last_directories.take(header.pid) else { return Ok(()) };
+        // A parent that was right earlier in the call is a right answer, however often the directory has moved since.
+        let is_stale = checked_parent != Some(InodeId(header.node))
+            && self.nodes.parent_node(child) == Some(node)
+            && self.has_left(child)?
+            && self.may_go_upwards(header);
+        if !is_stale {
             return Ok(());
-        };
-        let is_stale = self.has_left(child)? && self.may_go_upwards(header);
-        if is_stale { Err(Errno::STALE) } else { Ok(()) }
+        }
+        self.nodes.note_place_checked(child, None);
+        Err(Errno::STALE)
     }
 
     /// Whether the caller's system call may follow a `..`. If an earlier call found the symbolic link, the kernel's

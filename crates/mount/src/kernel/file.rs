@@ -18,7 +18,7 @@ use crate::fuse::caller;
 const MAX_SAVED_RANGES: usize = 8;
 /// A thread changes the kernel's attributes when it wakes to our reply. Where `/proc` cannot tell, it is assumed to have
 /// done so after this long. A write that wakes later does no more harm than a new write, which can come at any time.
-const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 
 /// What the kernel may have cached for one FUSE node.
 #[derive(Clone, Default, Serialize, Deserialize)]

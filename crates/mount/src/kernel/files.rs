@@ -23,7 +23,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::file::{KernelFile, LastPart, SavedFile};
+use super::file::{KernelFile, LastPart, MAX_WAKE_UP_DELAY, SavedFile};
 use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
 use super::read_buffers::ReadBuffers;
@@ -149,6 +149,20 @@ impl Files {
         }
     }
 
+    /// Waits until a hidden caller's forced update can no longer undo a raise, if one has been made since. Returns whether it
+    /// has waited. `take_lock` tries to get the kernel's inode lock.
+    pub fn await_hidden_update(&self, node: u64, take_lock: impl FnOnce() -> Option<InodeLock>) -> bool {
+        let is_in_doubt = |file: &KernelFile| file.may_be_forced_unseen() && file.min_size < file.latest;
+        let Some(forced_at) = self.get(node).filter(is_in_doubt).and_then(|file| file.forced_at) else {
+            return false;
+        };
+        match take_lock() {
+            Some(_lock) => self.change(node, |file| file.forcing_thread = None),
+            None => std::thread::sleep(MAX_WAKE_UP_DELAY.saturating_sub(forced_at.elapsed())),
+        }
+        true
+    }
+
     pub fn may_have_had_size(&self, node: u64, size: u64) -> bool {
         self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_have_been(size))
     }
@@ -214,6 +228,16 @@ impl Files {
         let mut table = self.table.lock();
         let recognise = |file: &mut KernelFile| file.refusals.take(write, is_at_size);
         table.get_mut(&node).map_or(WriteKind::Unknown, |file| file.narrow(recognise))
+    }
+
+    pub fn expect_repetition(&self, node: u64, write: WriteId) {
+        self.change(node, |file| file.refusals.add(write));
+    }
+
+    /// Whether `write` repeats a refused one at its offset, and cannot be a part of a long call.
+    pub fn repeats_whole_write(&self, node: u64, write: WriteId) -> bool {
+        self.recognise_write(node, write, false) == WriteKind::Repeated
+            && self.get(node).is_some_and(|file| !file.long_writes.has_come)
     }
 
     /// Whether a write may be a late part of a refused call, and not that call's repetition.

@@ -470,9 +470,10 @@ impl Nodes {
         self.table.lock().node(inode, node).is_some_and(|known| known.place_checked_at != Some(changed))
     }
 
-    pub fn note_place_checked(&self, node: u64, changed: SystemTime) {
+    /// `None` has it checked again.
+    pub fn note_place_checked(&self, node: u64, changed: Option<SystemTime>) {
         let inode = self.inode(node);
-        self.table.lock().node(inode, node).into_iter().for_each(|it| it.place_checked_at = Some(changed));
+        self.table.lock().node(inode, node).into_iter().for_each(|it| it.place_checked_at = changed);
     }
 
     /// Whether the directory has a name in `parent` for another node than `node`.
