@@ -106,6 +106,15 @@ def test_stat_counts_the_space_that_fallocate_has_set_aside(lab, mode):
     check(1, "after a truncate")
 
 
+def test_stat_counts_what_fallocate_adds_to_a_written_chunk(lab):
+    lab.up(mounts=1)
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"head")
+    assert allocate(descriptor, 0, 2, 0) == 0
+    found = os.fstat(descriptor).st_blocks * 512
+    expect(found == 2 * MIB, f"the writer counts {found} bytes")
+
+
 def test_rsync_copies_a_file_exactly_when_it_preallocates(lab):
     """It allocates a byte too many, and cuts that off only if `stat` counts the space."""
     lab.up()

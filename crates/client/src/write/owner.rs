@@ -350,6 +350,8 @@ impl Core {
         }
         let errors = state.errors.counts();
         state.record_written(size..size);
+        // The last chunk counts up to the size.
+        state.record_allocated(0);
         self.sync(inode, state).map_err(Error::after_partial_change)?;
         state.errors.check_writes_since(&errors)?;
         Ok(true)
