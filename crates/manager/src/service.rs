@@ -1,7 +1,7 @@
 //! Handles the manager's requests, and checks that the caller's role allows each.
 
 use std::collections::{BTreeMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,8 @@ const ORDER_CHECKS: usize = 50;
 /// pages, because a stuck call asks for its own chain.
 const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
+/// Hosts share these by their addresses.
+const REQUEST_QUEUES: usize = 251;
 /// A whole rack may be partitioned, and its hosts must not hide the other warnings.
 const MAX_HOSTS_NAMED: usize = 8;
 
@@ -47,8 +49,9 @@ pub struct Service {
     unreachable: Reports,
     partitioned_hosts: PartitionedHosts,
     statuses: Cached<Option<Status>>,
-    /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
-    request_queue: tokio::sync::Mutex<()>,
+    /// Everything but a heartbeat waits in its host's queue first, so a heartbeat finds at most one request of each queue
+    /// ahead. A queue passes one request for each turn of the scheduler, so one for all hosts would fall behind for good.
+    request_queues: [tokio::sync::Mutex<()>; REQUEST_QUEUES],
     /// When the pages that have been handed out will all have left, at their rate.
     pages_sent_at: tokio::sync::Mutex<Instant>,
 }
@@ -73,17 +76,19 @@ impl Handler<Manager> for Service {
             (Request::ReportRelease(report), role)
                 if role == Role::Server || report.reporter == Reporter::Client =>
             {
-                self.with_planner(|planner, now| planner.report_release(&report, peer.address.ip(), now))
-                    .await
+                self.with_planner(&peer, |planner, now| {
+                    planner.report_release(&report, peer.address.ip(), now)
+                })
+                .await
             }
             (Request::AskToReformat(target), Role::Server) => {
-                self.with_planner(|planner, now| planner.allow_reformat(target, now)).await
+                self.with_planner(&peer, |planner, now| planner.allow_reformat(target, now)).await
             }
             (Request::Admin(order), Role::Admin) => {
-                self.durably(|planner, now| planner.admin(&order, now)).await
+                self.durably(&peer, |planner, now| planner.admin(&order, now)).await
             }
             (Request::RecordVolume(volume, lineage), Role::Server | Role::Admin) => {
-                self.durably(|planner, _| planner.record_volume(volume, lineage)).await
+                self.durably(&peer, |planner, _| planner.record_volume(volume, lineage)).await
             }
             (
                 Request::Status
@@ -99,27 +104,27 @@ impl Handler<Manager> for Service {
                     }
                     now
                 };
-                let now = self.with_planner(note).await;
+                let now = self.with_planner(&peer, note).await;
                 now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
                     .map(|()| Response::Done)
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
-                let up = self.with_planner(|planner, now| (planner.up_among(&servers), now)).await;
+                let up = self.with_planner(&peer, |planner, now| (planner.up_among(&servers), now)).await;
                 up.map(|(up, now)| self.partitioned_hosts.record(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
             }
             (Request::Volume(volume), _) => {
-                self.with_planner(|planner, _| planner.recall_volume(volume)).await
+                self.with_planner(&peer, |planner, _| planner.recall_volume(volume)).await
             }
             (Request::Table { since }, _) => self.page(since).await,
             (Request::Chains(ids), _) => {
-                self.with_planner(|planner, _| Response::Chains(planner.chains(&ids))).await
+                self.with_planner(&peer, |planner, _| Response::Chains(planner.chains(&ids))).await
             }
-            (Request::Era, _) => self.with_planner(|planner, _| Response::Era(planner.era())).await,
+            (Request::Era, _) => self.with_planner(&peer, |planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => {
-                self.with_planner(|_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
+                self.with_planner(&peer, |_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
             }
             (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
             (
@@ -159,7 +164,7 @@ impl Service {
             unreachable: Reports::default(),
             partitioned_hosts: PartitionedHosts::default(),
             statuses: Cached::default(),
-            request_queue: tokio::sync::Mutex::default(),
+            request_queues: std::array::from_fn(|_| tokio::sync::Mutex::default()),
             pages_sent_at: Instant::now().into(),
         }
     }
@@ -171,23 +176,31 @@ impl Service {
         if let Some(wait) = sent_at.checked_duration_since(Instant::now() + PAGE_BURST) {
             tokio::time::sleep(wait).await;
         }
-        let page = self.with_planner(|planner, _| planner.table(since)).await?;
+        let page = self.leadership.while_leading(|planner, _| planner.table(since))?;
         let bytes: usize = page.chains.iter().map(PackedChain::bytes).sum();
         *sent_at =
             Instant::now().max(*sent_at) + Duration::from_secs_f64(bytes as f64 / PAGE_BYTES_PER_SECOND);
         Some(Response::Table(page))
     }
 
-    async fn with_planner<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
-        let _guard = self.request_queue.lock().await;
+    async fn with_planner<T>(&self, peer: &Peer, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
+        let host = match peer.address.ip() {
+            IpAddr::V4(address) => u128::from(address.to_bits()),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        let _guard = self.request_queues[(host % REQUEST_QUEUES as u128) as usize].lock().await;
         self.leadership.while_leading(act)
     }
 
     /// Repeats an order until the planner says that it has been committed or refused, for up to
     /// `ORDER_CHECKS` tries.
-    async fn durably(&self, order: impl Fn(&mut Planner, Moment) -> Response) -> Option<Response> {
+    async fn durably(
+        &self,
+        peer: &Peer,
+        order: impl Fn(&mut Planner, Moment) -> Response,
+    ) -> Option<Response> {
         for _ in 0..ORDER_CHECKS {
-            match self.with_planner(&order).await? {
+            match self.with_planner(peer, &order).await? {
                 Response::NotYet => tokio::time::sleep(PLAN_INTERVAL).await,
                 answer => return Some(answer),
             }
@@ -202,7 +215,7 @@ impl Service {
 
     async fn take_status(&self) -> Option<Status> {
         let (status, recorded, now) =
-            self.with_planner(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
+            self.leadership.while_leading(|planner, now| (planner.status(now), planner.volumes(), now))?;
         let (leader, sent_bytes) = (self.leadership.address.to_string(), catena_wire::control_bytes_sent());
         let mut status = Status {
             leader,

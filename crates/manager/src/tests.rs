@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use catena_store::{Location, Store};
 use catena_types::heartbeat::{Heartbeat, TargetReport};
 use catena_types::{FormatLevel, Release, TargetId};
 use catena_wire::manager::{Admin, Drives, Manager, MetaServer, Request, Response};
-use catena_wire::{Credentials, Endpoint, LeaderClient, Listener};
+use catena_wire::{Credentials, Endpoint, Handler, LeaderClient, Listener, Peer, Role};
 use tokio::task::JoinHandle;
 
 use crate::planner::Settings;
@@ -138,4 +139,53 @@ async fn each_role_may_do_only_its_own_part() {
         assert_eq!(manager.ask(&server, Request::AnnounceMeta(meta)).await, Response::Done);
     }
     assert_eq!(manager.ask(&client, Request::Metas).await, Response::Metas(vec![leader, standby]));
+}
+
+/// When a rack dies, every host reports it each second, whether or not its last report was answered. If each report had to
+/// wait for the scheduler to run the one before it, a busy manager would fall behind for good. But one host's flood
+/// must wait, or it would fill the scheduler and hold up heartbeats.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts() {
+    let ([_, server, client], directory) = (Credentials::ephemeral(), tempfile::tempdir().unwrap());
+    let (endpoint, store) = (Endpoint::new(server), open(directory.path()));
+    let listener = Listener::bind(&endpoint, ([127, 0, 0, 1], 0).into()).unwrap();
+    let host = Peer {
+        role: Role::Client,
+        address: listener.address(),
+        expiry: client.claims().expiry,
+        id: client.claims().id,
+        scope: client.claims().scope,
+        protocol_version: catena_wire::PROTOCOL_VERSION,
+    };
+    let (tell, told) = tokio::sync::oneshot::channel();
+    tokio::spawn(crate::serve(listener, store, Settings::default(), endpoint, |service| {
+        _ = tell.send(service);
+        Ok(())
+    }));
+    let service = told.await.unwrap();
+    let report = |number: u8| {
+        let host = Peer { address: ([10, 0, 0, number], 7000).into(), ..host };
+        let call = service.clone().call(host, Request::UnreachableStorage(Vec::new()));
+        std::thread::spawn(|| std::pin::pin!(call).poll(&mut Context::from_waker(Waker::noop())).is_ready())
+    };
+    let report_while_planning = || {
+        let (others, flood) = ([1, 2, 3, 4, 5, 6, 7, 8].map(report), [9; 8].map(report));
+        let deadline = Instant::now() + TIMEOUT;
+        while flood.iter().filter(|it| it.is_finished()).count() < 7 && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        std::thread::sleep(Duration::from_millis(100));
+        (others, flood)
+    };
+    let (others, flood) = loop {
+        match service.leadership.while_leading(|_, _| report_while_planning()) {
+            Some(reports) => break reports,
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    assert_eq!(others.map(|report| report.join().unwrap()), [true; 8]);
+    assert_eq!(
+        flood.map(|report| report.join().unwrap()).iter().filter(|&&is_answered| is_answered).count(),
+        1
+    );
 }

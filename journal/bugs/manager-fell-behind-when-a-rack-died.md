@@ -1,0 +1,17 @@
+# The manager fell behind its requests when a rack died
+
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+
+**How it showed.** In `catena-test fleet` at full size, a rack died. The manager went on granting leases, but a request for the chain table got no answer in 30 s,
+and a meta server logged that it was waiting for a manager. It happened once. The previous release has the same queue, and passed one run on that machine.
+
+**Cause.** Every request but a heartbeat waited in one queue, which passes about one request for each turn of the scheduler. On a busy manager the turns are long.
+After a rack's death, each of 3,000 hosts reports the dead servers every second, whether or not its last report was answered. Each page of the table also waited
+for the whole queue, one page after another. This cause is inferred from the logs and the code. On a starved machine, we then measured 1,370 requests in that queue, and waits of 0.45 s.
+
+**Fix.** There are 251 queues, and a caller's address chooses one. Pages and the status, which are built one at a time anyway, wait in none.
+We first tried no queue at all, but one client's flood then made the manager lose its term in four runs of four. With these queues it did so in none of three.
+
+**Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all.
+
+**Test.** `a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts` in `crates/manager/src/tests.rs`.
