@@ -283,8 +283,13 @@ impl Replica {
             return;
         }
         match join.fetching.get_mut(&chunk) {
-            // Ask again at once: the copy has become urgent.
-            Some(fetching) => fetching.request.retry_at = Moment::ZERO,
+            // Ask again at once: the copy has become urgent. Until now it may have been giving way to clients.
+            Some(fetching) => {
+                fetching.request.retry_at = Moment::ZERO;
+                if !join.held.contains_key(&chunk) {
+                    fetching.tries = 0;
+                }
+            }
             None => drop(join.wanted.insert(chunk)),
         }
         join.held.insert(chunk, (stage, payload));

@@ -358,6 +358,20 @@ fn a_joiner_gives_up_if_the_tail_answers_but_never_sends_the_copy_that_a_write_w
 }
 
 #[test]
+fn a_joiner_does_not_give_up_for_the_time_that_a_copy_took_before_a_write_needed_it() {
+    for seconds in [28, 15] {
+        let mut rig = chain_holding("old");
+        rig.hold = |envelope| matches!(envelope.message, Message::Copy { .. });
+        rig.publish(&[0, 1, 2], Some((3, Live)), &[]);
+        rig.pass(seconds * SECOND);
+        (0..4).for_each(|target| rig.grant(target));
+        let write = rig.patch((1, 2), 1, "n");
+        rig.pass(20 * SECOND);
+        assert_eq!((rig.answer(write), rig.notes(3)), (None, vec![]), "after {seconds} s in the background");
+    }
+}
+
+#[test]
 fn a_slow_copy_does_not_overtake_a_live_delete() {
     let mut rig = chain_holding("doomed");
     rig.hold = |envelope| matches!(envelope.message, Message::Copy { .. });
