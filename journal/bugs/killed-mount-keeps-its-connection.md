@@ -14,7 +14,7 @@ A drop of pages waits in the same way.
 An earlier attempt failed. The raising thread used a second device for the same connection (`FUSE_DEV_IOC_CLONE`), so that closing the first would fail the read. The thread still waited for the page,
 probably because the fault had sent another read, which nobody received. The kernel has no other way to end a connection when a process dies, and no message that raises a size without locking a page.
 
-**Cost.** One more process for each mount. It reads one file in `/proc` five times a second, and looks through all processes when the one that it watches has ended.
+**Cost.** One more process for each mount. It looks at two files five times a second, and looks through all processes when the one that it watches has ended.
 
 **What remains.** Killing a whole container or systemd service kills the guard too. The calls then wait until the next `catena mount` that can see the dead process, or until `umount -f`, which ends them even if it reports
 that the mount is busy. Before Linux 6.16, `/proc` does not name a descriptor's connection, and only `umount -f` helps.

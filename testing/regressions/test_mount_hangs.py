@@ -7,7 +7,9 @@ import os
 import shutil
 import signal
 import socket
+import threading
 import time
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -18,6 +20,7 @@ from harness import (
     AsyncIo,
     Mapping,
     attempt,
+    checked,
     eventually,
     expect,
     in_process,
@@ -27,6 +30,8 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.lab import process_fields
+from harness.sandbox import fuse_mounts
 
 
 def test_one_thread_can_map_a_file_while_another_writes_it(lab):
@@ -245,3 +250,55 @@ def test_a_new_mount_ends_the_calls_of_one_that_was_killed_with_its_guard(lab):
 def test_calls_end_when_a_mount_is_killed_with_its_guard(lab):
     loading = kill_during_a_raise(lab, with_guard=True)
     expect(loading.outcome(10) is not HUNG, "the page fault outlives the mount")
+
+
+def mount_unserved(path):
+    """Makes a FUSE mount that nobody answers, and returns its device and its number."""
+    path.mkdir()
+    device = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+    checked(libc.mount(b"other", bytes(path), b"fuse", 0, options.encode()))
+    return device, number_of(path)
+
+
+def number_of(mount_point):
+    return next(number for number, path in fuse_mounts() if path == bytes(mount_point))
+
+
+def test_a_guard_leaves_a_later_connection_with_the_same_number_alone(lab):
+    os.environ["CATENA_SYNCFS"] = "false"
+    lab.up(mounts=1)
+    number, guard = number_of(lab.path(0)), wait_until(lambda: guard_of(lab.path(0)), "the mount has a guard")
+    wait_until(lambda: process_fields(guard)[0] == "S", "the guard waits")
+    os.kill(guard, signal.SIGSTOP)
+    lab.kill("mount-0")
+    libc.umount2(bytes(lab.path(0)), 0)
+    # The kernel gives out the lowest number that is free, unless another test has been quicker.
+    other = next(filter(lambda it: it[1] >= number, (mount_unserved(lab.scratch / str(n)) for n in count())))
+
+    def serve_without_a_main_thread():
+        threading.Thread(target=threading.Event().wait).start()
+        libc.pthread_exit(None)
+
+    server = in_process(serve_without_a_main_thread)
+    wait_until(lambda: process_fields(server.pid)[0] == "Z", "the main thread has ended")
+    # A descriptor that is on its way through a socket belongs to no process.
+    sender, receiver = socket.socketpair()
+    socket.send_fds(sender, [b"x"], [other[0]])
+    os.close(other[0])
+    os.kill(guard, signal.SIGCONT)
+    expect(eventually(lambda: not guard_of(lab.path(0))), "the guard outlives its mount")
+    first_request = attempt(os.read, socket.recv_fds(receiver, 1, 1)[1][0], MIB)
+    expect(isinstance(first_request, bytes), f"the other file system's device gives {first_request!r}")
+
+
+def test_a_user_who_once_had_a_mounts_number_does_not_pass_for_the_mount(lab):
+    os.environ["CATENA_SYNCFS"] = "false"
+    earlier = [mount_unserved(lab.scratch / str(number)) for number in range(64)]
+    in_process(threading.Event().wait, user=5001)
+    for number, (device, _) in enumerate(earlier):
+        checked(libc.umount2(bytes(lab.scratch / str(number)), 0))
+        os.close(device)
+    loading = kill_during_a_raise(lab, with_guard=False)
+    expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
+    expect(eventually(lambda: not guard_of(lab.path(0))), "the guard outlives its mount")

@@ -6,21 +6,23 @@
 //! connection. So does the next `catena mount` on that directory, in case the guard was killed too.
 //!
 //! Invariant: a connection is aborted only if `/proc` shows that a dead process has it open, and that no live one does.
-//! Linux names a descriptor's connection there since 6.16.
+//! Linux names a descriptor's connection there since 6.16. It does so by a number that passes to a later mount, while old
+//! descriptors still show it. So only the mounting user's processes count, and a connection is known by its open directory.
 
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat, statat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
-use super::process::is_exiting;
 use super::protocol::{NOTIFY_VARIABLE, SETTINGS_VARIABLE};
 use super::succession::this_program;
 use crate::fuse::DeviceNumber;
@@ -34,9 +36,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A new supervisor has this long to receive the device from a serving process that has died since sending it.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The kernel's connection to one mount, by its number.
-#[derive(Clone, Copy)]
-pub struct Connection(u32);
+/// The kernel's connection to one mount.
+pub struct Connection {
+    number: u32,
+    /// In the file system `fusectl`. It is empty once the mount has gone.
+    directory: OwnedFd,
+}
 
 /// Who has a connection open.
 enum Holder {
@@ -47,16 +52,26 @@ enum Holder {
 }
 
 impl Connection {
-    pub fn of(DeviceNumber(major, minor): DeviceNumber) -> Self {
-        Self(major << 20 | minor)
+    /// `None` if this process could not abort it.
+    pub fn open(DeviceNumber(major, minor): DeviceNumber) -> Option<Self> {
+        let (number, flags) = (major << 20 | minor, OFlags::PATH | OFlags::CLOEXEC);
+        // Containers seldom have that file system mounted.
+        let in_own_mount = || {
+            let file_system = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+            fsconfig_create(&file_system)?;
+            let root = fsmount(&file_system, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+            openat(root, number.to_string(), flags, Mode::empty())
+        };
+        let in_usual_place = |_| openat(CWD, format!("{CONNECTIONS}/{number}"), flags, Mode::empty());
+        Some(Self { number, directory: in_own_mount().or_else(in_usual_place).ok()? })
     }
 
     /// The guard is no child of this process, and lasts for as long as the mount.
     pub fn start_guard(self, settings: &str) -> io::Result<()> {
         let mut command = this_program();
         command.arg0(NAME.to_string_lossy().as_ref());
-        command.env(GUARD_VARIABLE, self.0.to_string()).env(SETTINGS_VARIABLE, settings);
-        command.env_remove(NOTIFY_VARIABLE).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        command.env(GUARD_VARIABLE, self.number.to_string()).env(SETTINGS_VARIABLE, settings);
+        command.env_remove(NOTIFY_VARIABLE).stdin(self.directory).stdout(Stdio::null()).stderr(Stdio::null());
         let detach = || {
             rustix::process::setsid()?;
             // SAFETY: this process has one thread, and both processes only exit or go on to `exec`.
@@ -71,7 +86,7 @@ impl Connection {
     }
 
     /// Returns whether the mount's processes have died and left the connection open, which this ends.
-    pub fn abort_if_abandoned(self) -> Result<bool> {
+    pub fn abort_if_abandoned(&self) -> Result<bool> {
         let mut waited = Duration::ZERO;
         while matches!(self.holder()?, Holder::OnlyDead) {
             if waited >= PATIENCE {
@@ -84,29 +99,30 @@ impl Connection {
         Ok(false)
     }
 
-    fn abort(self) -> io::Result<()> {
-        let name = format!("{}/abort", self.0);
-        // Containers seldom have that file system mounted.
-        let in_own_mount = |_| {
-            let file_system = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-            fsconfig_create(&file_system)?;
-            let root = fsmount(&file_system, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-            openat(root, &name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).map(File::from)
-        };
-        let opened = File::options().write(true).open(Path::new(CONNECTIONS).join(&name));
-        opened.or_else(in_own_mount)?.write_all(b"1")
+    fn abort(&self) -> io::Result<()> {
+        let file = openat(&self.directory, "abort", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+        File::from(file).write_all(b"1")
     }
 
-    fn holder(self) -> io::Result<Holder> {
+    /// Who has mounted, unless the mount has gone.
+    fn user(&self) -> Option<u32> {
+        statat(&self.directory, "abort", AtFlags::empty()).ok().map(|file| file.st_uid)
+    }
+
+    fn holder(&self) -> io::Result<Holder> {
         let mut found = Holder::Nobody;
+        let Some(user) = self.user() else { return Ok(found) };
         for process in fs::read_dir("/proc")? {
-            let process = process?;
-            let Some(id) = process.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };
-            if !is_exiting(id) {
-                if let Some(descriptor) = self.descriptor_in(&process.path()) {
+            let process = process?.path();
+            if !fs::metadata(&process).is_ok_and(|it| it.uid() == user) {
+                continue;
+            }
+            // A process that is killed loses this directory's entries with its main thread.
+            if entries(&process.join("fd")).next().is_some() {
+                if let Some(descriptor) = self.descriptor_in(&process) {
                     return Ok(Holder::Live(descriptor));
                 }
-            } else if entries(&process.path().join("task")).any(|it| self.descriptor_in(&it).is_some()) {
+            } else if entries(&process.join("task")).any(|it| self.descriptor_in(&it).is_some()) {
                 found = Holder::OnlyDead;
             }
         }
@@ -114,29 +130,30 @@ impl Connection {
     }
 
     /// `thread` is a directory in `/proc`. Reading the `fdinfo` of any other kind of file could block.
-    fn descriptor_in(self, thread: &Path) -> Option<PathBuf> {
+    fn descriptor_in(&self, thread: &Path) -> Option<PathBuf> {
         let is_device = |link: &PathBuf| fs::read_link(link).is_ok_and(|it| it == Path::new("/dev/fuse"));
         let devices = entries(&thread.join("fd")).filter(is_device);
         devices.filter_map(|it| Some(thread.join("fdinfo").join(it.file_name()?))).find(|it| self.is_in(it))
     }
 
-    fn is_in(self, fdinfo: &Path) -> bool {
+    fn is_in(&self, fdinfo: &Path) -> bool {
         let text = fs::read_to_string(fdinfo).unwrap_or_default();
-        text.lines()
-            .any(|line| line.strip_prefix("fuse_connection:").map(str::trim) == Some(&self.0.to_string()))
+        text.lines().any(|line| {
+            line.strip_prefix("fuse_connection:").map(str::trim) == Some(&self.number.to_string())
+        })
     }
 }
 
-/// The whole life of a guard. `number` is the value of [`GUARD_VARIABLE`].
+/// The whole life of a guard. `number` is the value of [`GUARD_VARIABLE`], and standard input is the connection's directory.
 pub fn run(number: &str) -> Result<()> {
     rustix::thread::set_name(NAME)?;
     std::env::set_current_dir("/")?;
-    let connection = Connection(number.parse()?);
+    let connection =
+        Connection { number: number.parse()?, directory: io::stdin().as_fd().try_clone_to_owned()? };
     loop {
         match connection.holder()? {
-            // A process that is killed loses this file with its main thread.
             Holder::Live(descriptor) => {
-                while connection.is_in(&descriptor) {
+                while connection.is_in(&descriptor) && connection.user().is_some() {
                     std::thread::sleep(POLL_INTERVAL);
                 }
             }

@@ -59,8 +59,8 @@ pub fn run(
     settings: &str,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    if let Some(dead) = DeviceNumber::of_mount_on(path)
-        && Connection::of(dead).abort_if_abandoned()?
+    if let Some(dead) = DeviceNumber::of_mount_on(path).and_then(Connection::open)
+        && dead.abort_if_abandoned()?
     {
         tracing::info!("ended the calls that waited for the dead mount on {}", path.display());
     }
@@ -72,7 +72,7 @@ pub fn run(
     supervisor.resume(&mut process, || Ok(()))?;
     let mount = Mount::new(mount_point, options)?;
     supervisor.serve(&mut process, &mount)?;
-    if let Err(error) = Connection::of(mount.device_number).start_guard(settings) {
+    if let Some(Err(error)) = Connection::open(mount.device_number).map(|it| it.start_guard(settings)) {
         tracing::warn!("calls may hang if this mount is killed, as its guard cannot be started: {error}");
     }
     tracing::info!("mounted on {}", path.display());

@@ -293,14 +293,10 @@ impl Thread {
     }
 }
 
-/// Whether the main thread of a process has begun to exit, and so all the others will.
-pub fn is_exiting(proc_id: u32) -> bool {
-    Thread::leader(proc_id).is_some_and(|leader| leader.is_exiting)
-}
-
 /// Whether a process has exited or is exiting.
 pub fn has_died(pidfd: &OwnedFd, proc_id: Option<u32>) -> bool {
-    proc_id.is_some_and(is_exiting) || is_readable(pidfd, Duration::ZERO)
+    proc_id.and_then(Thread::leader).is_some_and(|leader| leader.is_exiting)
+        || is_readable(pidfd, Duration::ZERO)
 }
 
 pub fn is_readable(socket: &impl AsFd, limit: Duration) -> bool {
