@@ -146,6 +146,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
+| [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
@@ -206,6 +207,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Following another host's move could leave the recovery table incomplete](followed-move-left-the-recovery-table-incomplete.md) | hang or crash |
 | [A slice of a followed file waited for the drives](followed-slice-waited-for-the-drives.md) | hang |
 | [A checkpoint to one file hung on every host when the cluster filled up](full-cluster-hung-shared-checkpoint.md) | hang or crash |
+| [A mount's guard could abort another file system, or be kept from its work](guard-aborted-another-file-system.md) | hang or crash |
 | [A hidden caller's `ftruncate` of a mapped file waited a minute](hidden-truncate-waited-for-a-drop.md) | hang |
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |
 | [A drive that hung while it was opened stopped its server's heartbeat](hung-drive-stopped-its-servers-heartbeat.md) | hang or crash |
@@ -268,6 +270,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
+| [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |

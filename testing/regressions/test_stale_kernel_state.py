@@ -374,6 +374,29 @@ def test_a_slice_extends_a_followed_file_without_waiting_for_the_drives(lab, is_
     expect(found == b"w", f"the last byte reads as {found}")
 
 
+def test_the_size_of_a_slice_does_not_outlast_the_followers_own_truncate(lab):
+    lab.up()
+    positions = []
+    for number in range(30):
+        here, there = lab.paths(f"file-{number}")
+        follower = os.open(here, os.O_RDWR | os.O_CREAT)
+        os.write(follower, b"header")
+        writer = os.open(there, os.O_WRONLY)
+        os.pwrite(writer, b"w" * 2 * MIB, 14 * MIB)
+        lab.signal(signal.SIGSTOP, "mount-0")
+        calls = [in_thread(os.pwrite, writer, b"w", 16 * MIB).settle(0.05)]
+        calls.append(in_thread(os.ftruncate, follower, 3).settle(0.02))
+        lab.signal(signal.SIGCONT, "mount-0")
+        for call in calls:
+            call.result()
+        fcntl.fcntl(follower, fcntl.F_SETFL, os.O_APPEND)
+        os.write(follower, b"x")
+        positions.append((os.lseek(follower, 0, os.SEEK_CUR), os.fstat(follower).st_size))
+    wrong = [position for position, size in positions if position != size]
+    # Any raise can undo a truncate if its thread stalls at the last moment.
+    expect(len(wrong) <= 2, f"{len(wrong)} appends leave the position past the end, such as at {wrong[:1]}")
+
+
 def test_growth_is_followed_below_the_end_of_a_slice_that_was_lost(lab):
     follower = extend_while_the_drives_are_away(lab)
     lab.crash("mount-1")

@@ -19,7 +19,7 @@ use crate::{Client, Handle, Result};
 /// How often a successor that has been told of a size looks for its mount's callback.
 const CALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(crate) type RaiseSize = dyn Fn(InodeId, Option<u64>) + Send + Sync;
+pub(crate) type RaiseSize = dyn Fn(InodeId, &dyn Fn() -> Option<u64>) + Send + Sync;
 
 /// This client's part in following one file's size, as a follower and as a writer.
 #[derive(Default)]
@@ -81,8 +81,12 @@ impl Client {
     /// Has `raise_size` called, on a thread that holds no locks, when another client has changed the size of a file that
     /// this one follows. That client's call waits for it. Only the first callback is kept.
     ///
-    /// The callback must fetch the size, unless it is given one. That size is of buffered writes, which a fetch would wait for.
-    pub fn on_new_size(&self, raise_size: impl Fn(InodeId, Option<u64>) + Send + Sync + 'static) {
+    /// The callback must fetch the size, unless its second argument gives one. That size is of buffered writes, which a fetch would
+    /// wait for. It is given only until this client truncates the file, so ask at the last moment.
+    pub fn on_new_size(
+        &self,
+        raise_size: impl Fn(InodeId, &dyn Fn() -> Option<u64>) + Send + Sync + 'static,
+    ) {
         self.core.raise_size.get_or_init(|| Box::new(raise_size));
     }
 
@@ -149,8 +153,9 @@ impl Core {
         let follows = || inode.state.lock().following.handles > 0;
         while follows() && inode.session.check_alive().is_ok() {
             if let Some(raise_size) = self.raise_size.get() {
-                let is_current = inode.state.lock().following.resized < query;
-                raise_size(inode.id, buffered_size.filter(|_| is_current));
+                raise_size(inode.id, &|| {
+                    buffered_size.filter(|_| inode.state.lock().following.resized < query)
+                });
                 break;
             }
             std::thread::sleep(CALLBACK_POLL_INTERVAL);

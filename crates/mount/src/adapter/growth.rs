@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use catena_client::{Attributes, Client, Handle, InodeId};
 use parking_lot::RwLock;
+use rustix::io::Errno;
 
 use super::ToErrno;
 use crate::fuse::own_calls::{InodeLock, InodeLocks, remembered_size};
@@ -49,9 +50,8 @@ impl Growth {
             inode_locks: Arc::default(),
         });
         let (told, weak): (Weak<Self>, _) = (Arc::downgrade(&growth), Arc::downgrade(&growth));
-        growth.client.on_new_size(move |inode, buffered_size| match (told.upgrade(), buffered_size) {
-            (Some(growth), Some(size)) => growth.raise_to_buffered(inode, size),
-            (growth, _) => growth.iter().for_each(|growth| growth.catch_up(inode)),
+        growth.client.on_new_size(move |inode, buffered_size| {
+            told.upgrade().iter().for_each(|growth| growth.raise_to_announced(inode, buffered_size))
         });
         let repeat = move || {
             while weak.upgrade().inspect(|growth| growth.poll_open_files()).is_some() {
@@ -70,12 +70,19 @@ impl Growth {
 
     /// Raises the remembered size to include every write that has returned.
     pub fn catch_up(&self, inode: InodeId) {
-        self.raise(inode, true, || self.client.getattr(inode));
+        self.raise(inode, true, || self.client.getattr(inode), || false);
     }
 
-    fn raise_to_buffered(&self, inode: InodeId, size: u64) {
-        let with_size = |published: Attributes| Attributes { size: published.size.max(size), ..published };
-        self.raise(inode, true, || self.client.published_attributes(inode).map(with_size));
+    fn raise_to_announced(&self, inode: InodeId, buffered_size: &dyn Fn() -> Option<u64>) {
+        if let Some(size) = buffered_size() {
+            let with_size =
+                |published: Attributes| Attributes { size: published.size.max(size), ..published };
+            let getattr = || self.client.published_attributes(inode).map(with_size);
+            self.raise(inode, true, getattr, || buffered_size().is_none());
+        }
+        if buffered_size().is_none() {
+            self.catch_up(inode);
+        }
     }
 
     /// Call before a file is opened for writing, unless it is so already. The size that a hidden caller's truncate has left
@@ -98,17 +105,19 @@ impl Growth {
             {
                 self.catch_up(inode);
             } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
-                self.raise(inode, false, || self.client.published_attributes(inode));
+                self.raise(inode, false, || self.client.published_attributes(inode), || false);
             }
         }
     }
 
     /// Raises the remembered size to what `getattr` gives. `is_current` says that it includes the announced writes.
+    /// `is_outdated` can call the raise off at the last moment.
     fn raise(
         &self,
         inode: InodeId,
         is_current: bool,
         getattr: impl Fn() -> catena_client::Result<Attributes>,
+        is_outdated: impl Fn() -> bool,
     ) {
         if self.files.nodes_to_raise(inode, u64::MAX).is_empty() || self.client.is_immutable(inode) {
             return;
@@ -121,7 +130,11 @@ impl Growth {
         for node in self.files.nodes_to_raise(inode, found.size) {
             let _raising = self.raising.read();
             let fetch = || getattr().errno();
-            let _ = self.files.raise_for_other_host(node, fetch, || self.exclude_writes(inode, node));
+            let take_lock = || {
+                let lock = self.exclude_writes(inode, node);
+                if is_outdated() { Err(Errno::STALE) } else { Ok(lock) }
+            };
+            let _ = self.files.raise_for_other_host(node, fetch, take_lock);
         }
     }
 

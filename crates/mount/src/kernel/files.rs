@@ -534,12 +534,13 @@ impl Files {
     }
 
     /// Raises the size while another host may be waiting. If a forced update is slow, its older size can undo this, and
-    /// [`Self::take_overtaken_update`] says so afterwards. `take_lock` tries to get the kernel's inode lock.
+    /// [`Self::take_overtaken_update`] says so afterwards. `take_lock` tries to get the kernel's inode lock, and fails
+    /// if the size is not to be raised after all.
     pub fn raise_for_other_host(
         &self,
         node: u64,
         fetch: impl FnOnce() -> Result<Attributes>,
-        take_lock: impl FnOnce() -> Option<InodeLock>,
+        take_lock: impl FnOnce() -> Result<Option<InodeLock>>,
     ) -> Result<()> {
         // The kernel may have yet to act on the reply that gives it the node.
         let deadline = Instant::now() + MAX_WAIT_FOR_REPLY;
@@ -560,7 +561,7 @@ impl Files {
             let attributes = fetch()?;
             if self.may_be_shorter_than(node, attributes.size)
                 && forcing.forcing_thread.is_none_or(|it| self.await_progress(it, forcing.forcing_user))
-                && let Some(lock) = take_lock()
+                && let Some(lock) = take_lock()?
             {
                 // The caller of a forced update keeps the lock until it has applied the reply.
                 self.change(node, |file| (file.forcing_thread, file.long_writes.last_part) = (None, None));
