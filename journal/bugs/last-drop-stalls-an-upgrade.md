@@ -10,4 +10,6 @@ every such page. One page fault locks 32 pages, it takes about a millisecond to 
 **Fix.** It watches 32 at a time. In nine upgrades under chaos the drop then took 0.14 s at most, and the longest call 0.56 s.
 It also leaves out the files whose pages have all been dropped already, as a recall does. On a slower machine, upgrades [still miss the limit](some-stalls-exceed-their-targets.md).
 
-**Test.** `catena-test chaos DIR --overlap 1 --faults upgrade`, on a machine that has eight cores to spare. CI does not run that with its limit, because a busy machine adds as much as the bug did.
+**Test.** `drops_that_are_held_up_are_watched_at_the_same_time`, `only_the_nodes_that_may_have_pages_are_dropped` and `a_file_may_have_pages_from_a_page_read_until_the_end_of_their_drop`.
+`test_an_upgrade_leaves_no_stale_page_and_loses_no_store` shows that the drop leaves out no more than it may.
+To measure the stall, run `catena-test chaos DIR --overlap 1 --faults upgrade` with eight cores to spare. CI does not check that limit, because a busy machine adds as much as the bug did.

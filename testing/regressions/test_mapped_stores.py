@@ -563,10 +563,15 @@ def read_into(descriptor, mapping, offset, length, caller):
     return checked(libc.pread(descriptor, mapping.address + offset, length, offset))
 
 
-def start_for(lab, caller, **options):
-    if caller != "visible" and tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16):
+def skip_before_linux_6_16():
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16):
         pytest.skip("the kernel drops a page before its write-back has been answered")
-    lab.up(hidden_callers=caller == "hidden", **options)
+
+
+def start_for(lab, caller):
+    if caller != "visible":
+        skip_before_linux_6_16()
+    lab.up(hidden_callers=caller == "hidden")
 
 
 def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=False, seconds=1):
@@ -680,7 +685,7 @@ def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(l
 
 def read_another_file_system_into_a_mapping(lab, prepare=lambda target, array: None):
     """Has the pages dropped during the read. Returns the mapping, or `None` if the read has failed."""
-    start_for(lab, "elsewhere", mounts=3)  # The third mount stands for that file system.
+    lab.up(mounts=3)  # The third mount stands for that file system.
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(2, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, MIB)
@@ -710,6 +715,7 @@ def expect_the_bytes_or_an_error(lab, array):
     ],
 )
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence(lab, stored, loaded):
+    skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, b"m" * stored))
     if array:
         array.load(0, loaded)
@@ -723,6 +729,7 @@ def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in
     def punch(target, _):
         checked(libc.fallocate(target, PUNCH_AND_KEEP_SIZE, 0, hole))
 
+    skip_before_linux_6_16()
     expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, punch))
 
 
@@ -733,6 +740,7 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop(lab
 
 
 def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
+    skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
     write_file(lab.path(1, "array"), bytes(MIB), 0)
     attempt(array.sync)

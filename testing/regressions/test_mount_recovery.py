@@ -1,6 +1,7 @@
 """What survives the death of one of a mount's two processes."""
 
 import contextlib
+import ctypes
 import functools
 import itertools
 import os
@@ -17,6 +18,8 @@ from pathlib import Path
 import pytest
 from harness import (
     MIB,
+    PAGE,
+    Mapping,
     attempt,
     checked,
     eventually,
@@ -174,11 +177,16 @@ def running_for(point):
     return found
 
 
+def is_guard(pid):
+    return attempt(read_file, f"/proc/{pid}/comm") == b"fuse-guard\n"
+
+
 def expect_to_be_whole(lab, point, descriptor):
     found = attempt(os.pread, descriptor, 4, 0)
     expect(found == b"data", f"a read gives {found!r}")
     expect(attempt(os.fsync, descriptor) is None, "an unsynced write was lost")
-    expect(eventually(lambda: len(running_for(point)) == 3), "the mount is not two processes and a guard")
+    is_whole = eventually(lambda: sorted(map(is_guard, running_for(point))) == [False, False, True])
+    expect(is_whole, "the mount is not two processes and a guard")
 
 
 def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_processes(lab):
@@ -197,6 +205,49 @@ def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_proc
     wait_until(lambda: int((lab.scratch / "pid").read_text()) != old, "the old process has ended")
     mount.kill(signal.SIGKILL)
     expect_to_be_whole(lab, point, descriptor)
+
+
+def test_an_upgrade_leaves_no_stale_page_and_loses_no_store(lab):
+    """One file is used again after the handover's first drop. The last drop leaves out the other."""
+
+    def has_page(mapping):
+        checked(libc.mincore(ctypes.c_void_p(mapping.address), PAGE, found := (ctypes.c_ubyte * 1)()))
+        return found[0] & 1
+
+    lab.up(mounts=1)
+    (point := lab.scratch / "point").mkdir()
+    _, old = start_mount(lab, point)
+    names = ["used", "idle"]
+    for name in names:
+        write_file(lab.path(0, name), b"o" * 2 * PAGE)
+    used = Mapping(os.open(point / "used", os.O_RDONLY), 2 * PAGE, writable=False)
+    idle = Mapping(os.open(point / "idle", os.O_RDWR), 2 * PAGE)
+    mappings = [used, idle]
+    assert [it.load(0, 1) for it in mappings] == [b"o", b"o"]
+    idle.store(0, b"s")
+    os.kill(old, signal.SIGSTOP)
+    lab.spawn(lab.binary, "remount", point)
+    orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
+    assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
+    os.close(orders)
+    # The successor would drop the pages too. The handover must save the store, and so waits for the servers.
+    os.kill(successor := await_process(point, b"=replacement"), signal.SIGSTOP)
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    os.kill(old, signal.SIGCONT)
+    wait_until(lambda: not has_page(used), "the first drop has begun")
+    in_thread(used.load, PAGE, 1).settle(0.2)
+    lab.signal(signal.SIGCONT, *lab.servers())
+    wait_until(lambda: old not in running_for(point), "the old process has ended")
+
+    for name in names:
+        write_file(lab.path(0, name), b"n", PAGE)
+    loads = [in_thread(it.load, PAGE, 1).settle(0.2) for it in mappings]
+    os.kill(successor, signal.SIGCONT)
+    found = [load.outcome() for load in loads]
+    expect(found == [b"n", b"n"], f"after another host's writes, the mappings show {found}")
+    idle.sync()
+    found = read_file(lab.path(0, "idle"))[::PAGE]
+    expect(found == b"sn", f"the file's pages begin with {found}")
 
 
 def test_open_files_survive_the_death_of_the_supervisor_at_any_time_in_a_remount(lab):

@@ -164,6 +164,16 @@ mod tests {
     }
 
     #[test]
+    fn a_write_that_is_cancelled_while_it_waits_holds_up_no_other() {
+        let permits = LinkPermits::default();
+        let first = try_take(&permits, 1).unwrap();
+        let outcome = permits.take(first.server, Deadline::default().unless(&|| true), || true);
+        assert!(matches!(outcome, Err(Error::Cancelled)));
+        drop(first);
+        assert!(try_take(&permits, 1).is_some());
+    }
+
+    #[test]
     fn a_chunk_keeps_its_permit_while_it_may_be_on_the_network_and_no_longer() {
         let permits = LinkPermits::default();
         let mut permit = try_take(&permits, 1).unwrap();

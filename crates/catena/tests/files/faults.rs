@@ -98,6 +98,32 @@ fn a_write_waits_for_a_drop_of_pages_that_takes_longer_than_a_lease() {
     assert!(dropped.try_recv().is_ok(), "the write returned while the pages were stale");
 }
 
+/// A handover's last drop leaves out all other files.
+#[test]
+fn a_file_may_have_pages_from_a_page_read_until_the_end_of_their_drop() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    store(&client, "file", b"cached");
+    let file = File::open(&client, "file");
+    let (sender, drops) = std::sync::mpsc::channel();
+    client.on_stale_pages(move |_| {
+        // The drop ends once the test has dropped the sender.
+        let (held, released) = std::sync::mpsc::channel::<()>();
+        let _ = sender.send(held);
+        let _ = released.recv();
+    });
+    for _ in 0..2 {
+        assert!(!client.may_have_pages(file.inode));
+        client.page_lease(file.handle, 4096).unwrap().acquire().unwrap();
+        assert!(client.may_have_pages(file.inode));
+        std::thread::scope(|scope| {
+            scope.spawn(|| client.drop_open_pages().unwrap());
+            let _held = drops.recv().unwrap();
+            assert!(client.may_have_pages(file.inode));
+        });
+    }
+}
+
 /// Meta may give the file to another host as soon as the lease is over, and could not tell this one.
 #[test]
 fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {

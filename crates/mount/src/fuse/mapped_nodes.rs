@@ -188,3 +188,48 @@ impl Job {
         (start..end).step_by(step as usize).map(part).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Instant;
+
+    use super::*;
+
+    /// Lists the nodes from 1 to `count`, and returns for each a test of whether its drop has begun.
+    fn list(device: &Device, count: u64) -> (MappedNodes, Vec<impl Fn() -> bool>) {
+        let nodes = MappedNodes::create().unwrap();
+        (1..=count).for_each(|node| nodes.add(node, 1));
+        (nodes, Vec::from_iter((1..=count).map(|node| device.watch_drops(node))))
+    }
+
+    #[test]
+    fn only_the_nodes_that_may_have_pages_are_dropped() {
+        let device = Arc::new(Device::null().unwrap());
+        let (nodes, have_begun) = list(&device, 3);
+        nodes.drop_pages(&device, |node| node != 2);
+        assert_eq!(Vec::from_iter(have_begun.iter().map(|has_begun| has_begun())), [true, false, true]);
+    }
+
+    /// A full pipe holds up every drop. It takes at least a second to give up on a drop that sleeps there, so no machine
+    /// can begin these in time one after another.
+    #[test]
+    fn drops_that_are_held_up_are_watched_at_the_same_time() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        writer.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
+        let device = Arc::new(Device::inherit(writer.into(), Default::default()));
+        let (nodes, have_begun) = list(&device, 32);
+        let count = || have_begun.iter().filter(|has_begun| has_begun()).count();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        let begun = std::thread::scope(|scope| {
+            scope.spawn(|| nodes.drop_pages(&device, |_| true));
+            while count() < 32 && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let begun = count();
+            drop(reader);
+            begun
+        });
+        assert_eq!(begun, 32);
+    }
+}
