@@ -38,6 +38,7 @@ impl Client {
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
         let is_sole_thread = LazyCell::new(is_sole_thread);
         loop {
+            let request = Request::begin(inode, lock)?;
             let (closes, has_flock) = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
             match inode.session.call(Operation::Lock {
@@ -51,6 +52,7 @@ impl Client {
                     inode.state.lock().locks.before_asking(handle, &Lock { kind: LockKind::Unlock, ..lock })
                 }
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => {
+                    drop(request);
                     _turn = None;
                     detect_deadlock = lock.family == LockFamily::Posix && *is_sole_thread;
                     // Meta finds a deadlock only if all the holders in it keep asking.
@@ -167,6 +169,31 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<(u64, bo
     state.locks.before_asking(handle, lock);
     state.try_save_holder((lock.family, lock.owner))?;
     Ok((state.locks.closes(lock), lock.family == LockFamily::Flock && state.locks.is_holder(lock)))
+}
+
+/// One request to meta, until its outcome has been recorded. Meta may take two requests in either order, so a holder's
+/// lock and unlock of the same bytes are sent one after the other. Otherwise the client could claim a lock that it lacks.
+struct Request<'a>(&'a Inode);
+
+impl<'a> Request<'a> {
+    fn begin(inode: &'a Inode, lock: Lock) -> Result<Self> {
+        let (request, own) = (Self(inode), std::thread::current().id());
+        let mut state = inode.state.lock();
+        state.locks.requests.push((own, lock));
+        inode.wait_while(&mut state, |state| {
+            let mut earlier = state.locks.requests.iter().take_while(|(thread, _)| *thread != own);
+            earlier.any(|(_, other)| other.undoes(&lock))
+        })?;
+        Ok(request)
+    }
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        let own = std::thread::current().id();
+        self.0.state.lock().locks.requests.retain(|(thread, _)| *thread != own);
+        self.0.changed.notify_all();
+    }
 }
 
 /// The right to ask meta again for a lock that was not free. Thousands of callers may wait for one lock, and if all of

@@ -56,3 +56,30 @@ fn a_close_does_not_undo_the_lock_that_follows_it() {
     });
     assert_eq!(locks.map(|lock| is_taken(&other, lock)), [true; 2], "two hosts can hold one lock");
 }
+
+/// While meta is frozen, both calls on a file begin before either is answered. Meta may then take them in any order.
+#[test]
+fn a_lock_that_another_thread_has_unlocked_is_not_missed_at_a_failover() {
+    let cluster = Cluster::up_for_faults();
+    let (meta, client) = (cluster.leader(Kind::Meta).unwrap(), cluster.client());
+    let files = Vec::from_iter((0..16).map(|number| File::open(&client, &format!("file-{number}"))));
+
+    cluster.pause(meta).unwrap();
+    std::thread::scope(|scope| {
+        for (number, file) in files.iter().enumerate() {
+            for turn in 0..2 {
+                let lock =
+                    Lock { kind: [LockKind::Write, LockKind::Unlock][(number + turn) % 2], ..range(0, 9) };
+                scope.spawn(move || file.client.lock(file.handle, lock, false).unwrap());
+                // As above, too short a time could only make this pass.
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+        cluster.resume(meta).unwrap();
+    });
+    cluster.kill(meta).unwrap();
+    for file in &files {
+        assert!(!is_taken(file, range(10, 19)));
+        assert_eq!(file.try_read(0, 1), Ok(Vec::new()));
+    }
+}

@@ -9,6 +9,7 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use catena_types::Moment;
@@ -39,6 +40,16 @@ pub struct Lock {
     pub pid: u32,
     pub start: u64,
     pub end: u64,
+}
+
+impl Lock {
+    /// Whether one of the two unlocks bytes that the other locks for the same holder.
+    pub(crate) fn undoes(&self, other: &Self) -> bool {
+        (self.family, self.owner) == (other.family, other.owner)
+            && (self.kind == LockKind::Unlock) != (other.kind == LockKind::Unlock)
+            && self.start <= other.end
+            && other.start <= self.end
+    }
 }
 
 impl From<Lock> for meta::Lock {
@@ -73,6 +84,8 @@ pub(crate) struct HeldLocks {
     releasing: Vec<Handle>,
     /// How many callers are asking meta again for each lock.
     pub askers: HashMap<Wanted, usize>,
+    /// The requests that are with meta or wait to be sent, oldest first, each with the thread that makes it.
+    pub requests: Vec<(ThreadId, Lock)>,
 }
 
 #[derive(Default)]
