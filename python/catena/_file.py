@@ -5,8 +5,10 @@ The client under them reads ahead and writes behind, under leases.
 
 from __future__ import annotations
 
+import atexit
 import errno
 import functools
+import gc
 import io
 import operator
 import os
@@ -120,6 +122,7 @@ class File(io.BufferedIOBase):
         self._inode, self._known_loss = handle.inode, handle.known_loss()
         self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
         self._lines, self._lines_position = io.BytesIO(), 0
+        self._has_changed = False
 
     def pread(self, length: int, offset: int) -> bytes:
         """As `os.pread`."""
@@ -136,7 +139,10 @@ class File(io.BufferedIOBase):
 
     def pwrite(self, data: Memory, offset: int) -> int:
         """Writes all of `data` at `offset`, whatever the mode."""
-        return self._writer().write(natural(offset), as_buffer(data))
+        try:
+            return self._writer().write(natural(offset), as_buffer(data))
+        finally:
+            self._has_changed = True
 
     def append(self, data: Memory) -> int:
         """Writes at the true end of the file, and returns the offset at which `data` landed."""
@@ -156,7 +162,10 @@ class File(io.BufferedIOBase):
 
     def truncate(self, size: int | None = None) -> int:
         size = natural(self._position if size is None else size)
-        self._writer().truncate(size)
+        try:
+            self._writer().truncate(size)
+        finally:
+            self._has_changed = True
         return size
 
     def close(self) -> None:
@@ -266,10 +275,11 @@ class File(io.BufferedIOBase):
             margin *= 8
 
     def _next_line(self) -> bytes:
-        """All iterators share the fetched lines, which are void once another call moves the position."""
+        """All iterators share the fetched lines, which are void after a seek, a read or a change."""
         with self._handles.here().lock:
-            line = self._lines.readline() if self._position == self._lines_position else b""
-            if not line:
+            is_current = self._position == self._lines_position and not self._has_changed
+            if not (line := self._lines.readline() if is_current else b""):
+                self._has_changed = False
                 block = self.pread(_LINES_BYTES, self._position)
                 self._lines = io.BytesIO(block[: block.rfind(b"\n") + 1])
                 if not (line := self._lines.readline()):
@@ -307,3 +317,23 @@ class File(io.BufferedIOBase):
         if self._opener.is_inherited():
             raise OSError(errno.EBADF, "open the file again to write to it after a fork", self.name)
         return self._handle()
+
+
+@atexit.register
+def _flush_wrappers() -> None:
+    """Saves what text files and buffers hold for files that were never closed.
+
+    Their finalisers would, but may run after the interpreter has emptied the modules that a write needs.
+    """
+    buffers, texts = (io.BufferedWriter, io.BufferedRandom), io.TextIOWrapper
+    # `isinstance` would ask each object for its class, which can run any code.
+    for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
+        # A wrapper raises this if it is closed or detached.
+        with suppress(ValueError):
+            file = wrapper.buffer if isinstance(wrapper, texts) else wrapper
+            file = file.raw if isinstance(file, buffers) else file
+            if isinstance(file, File) and file.writable() and not file._opener.is_inherited():
+                try:
+                    wrapper.flush()
+                except OSError as error:
+                    print(f"catena: writes that were never flushed are lost: {error}", file=sys.stderr)

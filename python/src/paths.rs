@@ -74,6 +74,16 @@ impl<'a> Paths<'a> {
         self.backend.reader().list(self.readable_directory(path)?)
     }
 
+    /// As [`Self::list`], for a caller that will look at each entry of the directory that is returned.
+    pub fn list_to_scan(&self, path: &[u8]) -> Result<(InodeId, Vec<Vec<u8>>)> {
+        let (reader, directory) = (self.backend.reader(), self.readable_directory(path)?);
+        let names = reader.list(directory)?;
+        if !names.is_empty() {
+            self.identity.check(&reader.getattr(directory)?, SEARCH)?;
+        }
+        Ok((directory, names))
+    }
+
     pub fn open(&self, path: &[u8], opening: Opening) -> Result<(Attributes, Handle)> {
         let Opening { read, create, options } = opening;
         let entry = self.walk(path, !options.exclusive)?;

@@ -124,13 +124,20 @@ impl Session {
         Ok(names.into_iter().map(OsString::from_vec).collect())
     }
 
-    /// Leaves out the names that vanish meanwhile.
+    /// Leaves out the names that vanish meanwhile. It keeps to the directory that it has listed, even if that is renamed.
     fn scan(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<(OsString, Status)>> {
-        let names = self.by_path(python, &path, |paths, path| paths.list(path))?;
+        let (directory, names) = self.by_path(python, &path, |paths, path| paths.list_to_scan(path))?;
         let mut entries: Vec<_> = names.into_iter().map(|name| (name, None)).collect();
         let stat = |(name, found): &mut (Vec<u8>, _)| {
-            let entry = [path.as_bytes(), name].join(&b'/');
-            match Paths::run(&self.0, |paths| paths.stat(&entry, false)) {
+            let reader = self.0.reader();
+            let outcome = match reader.lookup(directory, name).and_then(|entry| reader.getattr(entry.inode)) {
+                // The entry has just been removed or replaced, or the directory has.
+                Err(error) if error.errno() == libc::ESTALE => {
+                    Paths::run(&self.0, |paths| paths.stat(&[path.as_bytes(), name].join(&b'/'), false))
+                }
+                outcome => outcome,
+            };
+            match outcome {
                 Err(error) if error.errno() == libc::ENOENT => Ok(()),
                 outcome => outcome.map(|attributes| *found = Some(attributes)),
             }

@@ -264,6 +264,21 @@ def test_threads_that_iterate_over_one_file_get_each_line_once(client, home, mou
     assert sorted(line for share in taken for line in share) == sorted(lines)
 
 
+@pytest.mark.parametrize("through", ["the package", "a mount"])
+def test_iteration_sees_what_the_same_file_has_changed(client, home, mounted, through):
+    (mounted[0] / "f").write_bytes(b"1\n2\n3\n4\n")
+    with (
+        client.open(f"{home}/f", "r+b") if through == "the package" else open(mounted[0] / "f", "r+b") as file
+    ):
+        lines = iter(file)
+        assert next(lines) == b"1\n"
+        file.write(b"X")
+        file.seek(2)
+        assert next(lines) == b"X\n"
+        file.truncate(6)
+        assert list(lines) == [b"3\n"]
+
+
 @pytest.mark.parametrize("grown", [b"step 100", b"step 100" * 99_999], ids=["a little", "much"])
 def test_a_file_that_grows_after_its_size_was_asked_for_is_read_whole(fs, home, mounted, monkeypatch, grown):
     path, real_stat = f"{home}/latest", catena.File.stat

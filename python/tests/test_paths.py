@@ -4,6 +4,8 @@ import errno
 import os
 import random
 import stat
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from support import Child
@@ -157,3 +159,23 @@ def test_a_listing_has_each_file_once_while_another_host_renames_them(client, ot
         files = [name.removesuffix(".done") for name in listed]
         assert len(files) == len(set(files)) and set(files) >= set(names[600:])
     renamer.result()
+
+
+def test_a_scan_has_every_entry_although_its_directory_is_being_renamed(client, other, home, mounted):
+    names = {str(number) for number in range(300)}
+    (mounted[0] / "a").mkdir()
+    for name in names:
+        (mounted[0] / "a" / name).touch()
+
+    def swap_names():
+        for _ in range(50):
+            other.rename(f"{home}/a", f"{home}/b")
+            other.rename(f"{home}/b", f"{home}/a")
+
+    with ThreadPoolExecutor(1) as pool:
+        swapping = pool.submit(swap_names)
+        while not swapping.done():
+            with suppress(FileNotFoundError):
+                assert len(client.scan(f"{home}/a")) == len(names)
+        swapping.result()
+    assert client.scan(f"{home}/a").keys() == names

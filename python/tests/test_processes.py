@@ -126,6 +126,14 @@ ENDINGS = {
     "return": ("file.write(b'!')", 0),
     "exception": ("file.write(b'!'); raise SystemExit(3)", 3),
     "finaliser": ("import io; text = io.TextIOWrapper(file); text.write('!')", 0),
+    "finaliser after the modules are cleared": (
+        "import io; sys.excepthook = lambda *_: None; text = io.TextIOWrapper(file); text.write('!')",
+        0,
+    ),
+    "finaliser of two buffers after the modules are cleared": (
+        "import io; sys.text = io.TextIOWrapper(io.BufferedWriter(file)); sys.text.write('!')",
+        0,
+    ),
     "os._exit": ("file.write(b'!'); os._exit(4)", 4),
     "SIGTERM": ("file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()", -signal.SIGTERM),
     "SIGTERM after a handler has come and gone": (
