@@ -588,3 +588,17 @@ fn a_limited_writer_cannot_fill_the_drives_indexes_with_fences_and_tombstones() 
         assert_eq!(session.ask(meta::Request::Relay { route, write }), Err(Error::Forbidden));
     }
 }
+
+#[test]
+fn a_writer_cannot_graft_a_volume_that_it_may_not_write() {
+    let site = Site::up();
+    let parent = VolumeId(1).root();
+    let graft = |limits: &[&str]| {
+        let operation = Operation::Graft { parent, name: b"theirs".into(), volume: VolumeId(2) };
+        site.raw(limits).join(VolumeId(1)).call(operation).err()
+    };
+    assert_eq!(graft(&["--write=1"]), Some(Error::Forbidden));
+    assert_eq!(graft(&["--write=1", "--read=2"]), Some(Error::Forbidden));
+    assert_eq!(errno(site.owner.lookup(parent, b"theirs")), Some(libc::ENOENT));
+    assert_eq!(graft(&["--write=1,2"]), None);
+}

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId};
-use catena_wire::meta::{Error, Join, Joined, Listing, Operation, Reply, Request, VolumeId, Want};
+use catena_wire::meta::{Call, Error, Join, Joined, Listing, Operation, Reply, Request, VolumeId, Want};
 use catena_wire::{CredentialsId, Scope};
 
 use super::namespace::entry;
@@ -54,7 +54,15 @@ impl Volume {
             _ => {}
         }
         if may_write {
-            return self.request(ticket, request, now);
+            // A graft gives other hosts a new path into the volume that it names.
+            return match request {
+                Request::Call(Call { operation: Operation::Graft { volume, .. }, .. })
+                    if !scope.may_write(volume) =>
+                {
+                    self.reply_when_durable(ticket, Err(Error::Forbidden))
+                }
+                request => self.request(ticket, request, now),
+            };
         }
         let joiner = if let Request::Join(join) = &request { Some(join.client) } else { None };
         match self
