@@ -89,6 +89,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
+| [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
@@ -139,7 +140,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
 | [Punched bytes came back after a crash](punched-bytes-come-back.md) | wrong answer |
+| [Python: `for line in file` missed the file's own writes and truncates](python-iteration-missed-the-files-own-changes.md) | wrong answer |
 | [Python: `read()` returned contents that the file never had](python-read-returned-contents-that-never-existed.md) | wrong answer |
+| [Python: a listing left entries out if its directory was renamed meanwhile](python-scan-of-a-renamed-directory-left-entries-out.md) | wrong answer |
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
@@ -175,6 +178,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
+| [Python: a move between volumes let other users open a private file's copy](python-move-exposed-a-private-file.md) | security |
 | [A reader of truncated files could fail a snapshot, and hold up its tree's writers for 30 s](reader-failed-a-snapshot.md) | security |
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
@@ -186,6 +190,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write left the set-ID bits that another host had set](write-leaves-set-id-bits-from-another-host.md) | security |
 | [A write undid another host's `chmod`](write-undid-another-hosts-chmod.md) | security |
 | [A hostile writer could have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
+| [One volume's writer could graft another volume into its own](writer-grafted-a-volume-outside-its-scope.md) | security |
 | [The process aborted when it could not start a thread](abort-when-no-thread-starts.md) | hang or crash |
 | [Another cluster's manager took the store's term](another-clusters-manager-took-the-term.md) | hang or crash |
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |
@@ -288,6 +293,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |
 | [Python: SIGTERM could still lose writes that had returned](python-sigterm-misses-writes.md) | broken promise |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
+| [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |

@@ -152,7 +152,7 @@ class Client:
         self._session().touch(plain(path))
 
     def truncate(self, path: Path, size: int) -> None:
-        handle = self._session().open(plain(path), os.O_WRONLY)
+        handle = self._session().open(plain(path), os.O_WRONLY, 0)
         try:
             handle.truncate(natural(size))
         finally:

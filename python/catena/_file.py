@@ -111,14 +111,16 @@ class File(io.BufferedIOBase):
     A forked child can go on reading it, with a position of its own, but must open it again to write.
     """
 
-    def __init__(self, client: Client, path: str, mode: str = "rb", *, sync: bool = False) -> None:
+    def __init__(
+        self, client: Client, path: str, mode: str = "rb", *, sync: bool = False, permissions: int = 0o666
+    ) -> None:
         self._handles: PerProcess[Handle] = PerProcess()
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
         only_reads = self._flags & os.O_ACCMODE == os.O_RDONLY
         session = client._reading_session() if only_reads else client._session()
-        handle = self._handles.here().fill(lambda: session.open(path, self._flags))
+        handle = self._handles.here().fill(lambda: session.open(path, self._flags, permissions))
         self._inode, self._known_loss = handle.inode, handle.known_loss()
         self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
         self._lines, self._lines_position = io.BytesIO(), 0

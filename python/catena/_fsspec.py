@@ -234,9 +234,8 @@ class CatenaFileSystem(AbstractFileSystem):
         with self.client.open(source) as original:
             # Like a rename, this fails until a sync has reported dropped writes. It settles the times too.
             original._sync(clears_loss=False)
-            status, draft = original.stat(), _Draft(self.client, target, "wb")
+            status, draft = original.stat(), _Draft(self.client, target, "wb", permissions=0o600)
             try:
-                self.client.chmod(draft.name, status.st_mode & 0o777)
                 _copy(original, draft)
                 # The copy belongs to whoever moves it, whose rights the owner must not gain.
                 mode, made = status.st_mode, draft.stat()
@@ -331,10 +330,10 @@ class CatenaFileSystem(AbstractFileSystem):
 class _Draft(File):
     """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
 
-    def __init__(self, client: Client, path: str, mode: str) -> None:
+    def __init__(self, client: Client, path: str, mode: str, permissions: int = 0o666) -> None:
         self._target, self._replaces = path, "w" in mode
         hidden = posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
-        super().__init__(client, hidden, "x+b" if "+" in mode else "xb")
+        super().__init__(client, hidden, "x+b" if "+" in mode else "xb", permissions=permissions)
         self._failure: BaseException | None = None
         if "a" in mode:
             self.discard()

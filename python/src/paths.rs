@@ -50,7 +50,8 @@ impl Entry {
 #[derive(Clone, Copy)]
 pub struct Opening {
     pub read: bool,
-    pub create: bool,
+    /// The permissions for a new file, if one may be created.
+    pub create: Option<u16>,
     pub options: OpenOptions,
 }
 
@@ -88,7 +89,7 @@ impl<'a> Paths<'a> {
         let Opening { read, create, options } = opening;
         let entry = self.walk(path, !options.exclusive)?;
         let Some(file) = entry.found else {
-            return if create { self.create(&entry, options) } else { Err(Errno::NOENT.into()) };
+            return self.create(&entry, create.ok_or(Errno::NOENT)?, options);
         };
         match file.kind {
             _ if options.exclusive => return Err(Errno::EXIST.into()),
@@ -108,8 +109,9 @@ impl<'a> Paths<'a> {
         Ok((file, handle))
     }
 
-    fn create(&self, entry: &Entry, options: OpenOptions) -> Result<(Attributes, Handle)> {
-        let (creator, only_new) = (self.creator(entry, 0o666)?, OpenOptions { exclusive: true, ..options });
+    fn create(&self, entry: &Entry, permissions: u16, options: OpenOptions) -> Result<(Attributes, Handle)> {
+        let (creator, only_new) =
+            (self.creator(entry, permissions)?, OpenOptions { exclusive: true, ..options });
         match self.backend.client()?.create(entry.directory.inode, &entry.name, creator, only_new) {
             // Another host was first, and its file has permissions of its own.
             Err(error) if error.errno() == libc::EEXIST && !options.exclusive => Err(Errno::STALE.into()),

@@ -98,11 +98,11 @@ impl Session {
         call(python, OsStr::new(""), || self.0.close())
     }
 
-    /// With the flags of `os.open`.
-    fn open(&self, python: Python<'_>, path: OsString, flags: i32) -> PyResult<Handle> {
+    /// With the flags and the mode of `os.open`.
+    fn open(&self, python: Python<'_>, path: OsString, flags: i32, permissions: u16) -> PyResult<Handle> {
         let opening = Opening {
             read: flags & libc::O_ACCMODE != libc::O_WRONLY,
-            create: flags & libc::O_CREAT != 0,
+            create: (flags & libc::O_CREAT != 0).then_some(permissions),
             options: OpenOptions::from_flags(flags),
         };
         let (file, handle) = self.by_path(python, &path, |paths, path| paths.open(path, opening))?;

@@ -124,6 +124,20 @@ def test_a_move_between_volumes_copies_the_tree_as_it_is(fs, home):
     assert fs.info(f"{moved}/b/f")["mode"] & 0o777 == 0o640
 
 
+def test_the_copy_of_a_private_file_is_never_open_to_others(fs, home, monkeypatch):
+    fs.pipe(f"{home}/secret", b"secret")
+    fs.chmod(f"{home}/secret", 0o600)
+    real_init, modes = catena.File.__init__, set()
+
+    def init_and_look(file, *arguments, **options):
+        real_init(file, *arguments, **options)
+        modes.add(file.stat().st_mode & 0o777)
+
+    monkeypatch.setattr(catena.File, "__init__", init_and_look)
+    fs.mv(f"{home}/secret", f"/volume-1{home}")
+    assert modes == {0o600} and fs.cat(f"/volume-1{home}") == b"secret"
+
+
 def test_removing_and_walking_do_not_go_through_links(fs, home):
     fs.makedirs(f"{home}/kept")
     fs.makedirs(f"{home}/tree")
