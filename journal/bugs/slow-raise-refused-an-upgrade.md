@@ -8,6 +8,7 @@
 A raise can take longer: it fetches the size, which can wait for another host, and it waits for the caller of a truncate to get a core.
 
 **Fix.** A raise counts as a call in flight. If it does not end soon, calls are served again, and the handover is tried again until its 10 s are up.
-[A mount that kept crashing](crash-loop-holds-up-other-hosts-writes.md) was a second cause of such refusals.
+[A mount that kept crashing](crash-loop-holds-up-other-hosts-writes.md) can still hold a write up for as long as a dead host does, which is longer than those 10 s.
+So on an overloaded machine, where its successors die before they serve, that run can still fail.
 
 **Test.** `test_an_upgrade_waits_for_a_slow_raise_of_the_remembered_size` in `testing/regressions/test_stale_kernel_state.py`.
