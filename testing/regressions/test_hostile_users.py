@@ -17,6 +17,8 @@ from pathlib import Path
 import pytest
 from harness import (
     MIB,
+    PAGE,
+    Mapping,
     attempt,
     checked,
     eventually,
@@ -403,3 +405,31 @@ def test_the_mount_does_not_hold_an_inode_lock_while_it_waits_for_a_starved_thre
         outcome = attempt(os.fsync, ours)
         expect(outcome is None, f"a call that needs the inode lock gives {outcome!r}")
     assert growing.result() == 3
+
+
+def test_a_users_mappings_cost_the_mount_little_memory_when_it_inspects_her(lab):
+    def read_beside_many_mappings():
+        os.chdir(lab.scratch / "home")
+        for _ in range(200):
+            os.mkdir("d" * 255)
+            os.chdir("d" * 255)
+        # Each mapping has a line with the file's whole path in `/proc/PID/maps`.
+        deep = os.open("file", os.O_RDWR | os.O_CREAT)
+        for _ in range(8000):
+            Mapping(deep, PAGE)
+        # After a write-back, the mount looks where the buffer of the next read is.
+        mapping = Mapping(descriptor := os.open(path, os.O_RDWR), 1)
+        mapping.store(0, b"x")
+        mapping.sync()
+        return os.pread(descriptor, 1, 0)
+
+    lab.up(mounts=1)
+    write_file(path := lab.path(0, "file"), b".")
+    (lab.scratch / "home").mkdir()
+    for owned in path, lab.scratch / "home":
+        os.chown(owned, USER, USER)
+    mount = lab.pid("mount-0")
+    before = peak_memory_mib(mount)
+    assert in_process(read_beside_many_mappings, user=USER).result() == b"x"
+    growth = peak_memory_mib(mount) - before
+    expect(growth < 100, f"the mount's memory has grown by {growth} MiB")

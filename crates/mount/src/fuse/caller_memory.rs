@@ -3,7 +3,7 @@
 
 use std::cell::OnceCell;
 use std::fs::File;
-use std::io;
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -20,6 +20,8 @@ const MAX_RING_BYTES: u64 = 4 << 20;
 const MAX_RINGS: usize = 1024;
 /// The longest write that Linux makes has fewer, unless its segments are tiny.
 const MAX_REQUESTS: usize = 4096;
+/// Several times the longest path that a system call takes.
+const MAX_LINE_BYTES: u64 = 16 << 10;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
 const RING_ENTRIES_OFFSET: &str = "10000000";
 
@@ -139,9 +141,11 @@ impl CallerMemory {
     /// The writes in all of the process's rings, or `None` if it has mapped none. An entry stays until its place is
     /// used again, which may be long after it has ended or before it has begun.
     pub fn in_rings(&self) -> Option<Vec<CallerWrite>> {
-        let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?;
-        let rings =
-            Vec::from_iter(String::from_utf8_lossy(&maps).lines().filter_map(ring_in).take(MAX_RINGS));
+        let mut rings = Vec::new();
+        self.any_mapping(|line| {
+            rings.extend(ring_in(line));
+            rings.len() == MAX_RINGS
+        })?;
         let entries = rings.iter().flat_map(|&(start, end)| {
             let count = end.saturating_sub(start).min(MAX_RING_BYTES) / size_of::<RingEntry>() as u64;
             self.array::<RingEntry>(start, count).unwrap_or_default()
@@ -161,8 +165,21 @@ impl CallerMemory {
     }
 
     fn may_map(&self, is_wanted: impl Fn(&str) -> bool) -> bool {
-        let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).unwrap_or_default();
-        maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_wanted)
+        self.any_mapping(is_wanted).unwrap_or(true)
+    }
+
+    /// Offers each line of `/proc/PID/maps`, until one is wanted. `None` if that cannot be done, or the thread has ended and
+    /// shows no line. Each line has a path of any length, so a caller can make the file larger than the host's memory.
+    fn any_mapping(&self, mut is_wanted: impl FnMut(&str) -> bool) -> Option<bool> {
+        let mut maps = BufReader::new(File::open(format!("/proc/{}/maps", self.thread)).ok()?);
+        let (mut line, mut outcome) = (Vec::new(), None);
+        while outcome != Some(true)
+            && maps.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).ok()? > 0
+        {
+            outcome = Some(is_wanted(&String::from_utf8_lossy(line.strip_suffix(b"\n")?)));
+            line.clear();
+        }
+        outcome
     }
 
     /// The bytes of `write` that each of its requests holds. The kernel ends one at `max_pages` pages or
@@ -227,23 +244,25 @@ impl CallerMemory {
         let path = format!("/proc/{thread}/fd/{descriptor}");
         let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
         let device = format!("{:02x}:{:02x}", file.stx_dev_major, file.stx_dev_minor);
-        let maps = std::fs::read(format!("/proc/{thread}/maps")).ok()?;
-        let mappings = Vec::from_iter(
-            String::from_utf8_lossy(&maps).lines().filter_map(|line| mapping_in(line, &device)),
-        );
-        let mut found = MappedBuffer { inodes: Vec::new(), is_present: true };
+        let mut filled = Vec::new();
         for [address, length] in self.parts(buffer).ok()? {
             let (start, used) =
                 (address.checked_add(skipped.min(length))?, length.saturating_sub(skipped).min(wanted));
             (skipped, wanted) = (skipped.saturating_sub(length), wanted - used);
-            for (mapping, inode) in &mappings {
-                let common = start.max(mapping.start)..start.checked_add(used)?.min(mapping.end);
+            filled.push(start..start.checked_add(used)?);
+        }
+        let mut found = MappedBuffer { inodes: Vec::new(), is_present: true };
+        self.any_mapping(|line| {
+            let Some((mapping, inode)) = mapping_in(line, &device) else { return false };
+            for part in &filled {
+                let common = part.start.max(mapping.start)..part.end.min(mapping.end);
                 if !common.is_empty() {
-                    found.inodes.push(*inode);
+                    found.inodes.push(inode);
                     found.is_present &= self.is_present(common).unwrap_or(true);
                 }
             }
-        }
+            false
+        })?;
         (!found.inodes.is_empty()).then_some(found)
     }
 
@@ -252,10 +271,8 @@ impl CallerMemory {
         if matches!(caller::system_call(self.thread), Some(SystemCall::Read { .. })) {
             return Some(false);
         }
-        let (maps, inode) = (std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?, inode.to_string());
-        let is_of_inode = |line: &str| line.split(' ').nth(4) == Some(&inode);
-        // A thread that has ended shows no mappings.
-        Some(maps.is_empty() || String::from_utf8_lossy(&maps).lines().any(is_of_inode))
+        let inode = inode.to_string();
+        self.any_mapping(|line| line.split(' ').nth(4) == Some(&inode))
     }
 
     /// The path at `address`, without its closing zero.
