@@ -253,6 +253,7 @@ def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):
     [
         pytest.param("hidden caller", marks=known_issue("waiting-callers-cannot-be-killed")),
         "dead serving process",
+        "name that is cut within a character",
     ],
 )
 def test_a_read_can_be_killed_during_an_outage(lab, case):
@@ -260,6 +261,8 @@ def test_a_read_can_be_killed_during_an_outage(lab, case):
     write_file(lab.path(1, "file"), bytes(MIB))
 
     def open_and_lose_the_cluster():
+        if case == "name that is cut within a character":
+            Path("/proc/self/comm").write_bytes("обучение.py".encode())
         descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
         lab.do("cut", "mount-0")
         return descriptor

@@ -114,7 +114,7 @@ class Child(Process):
 def sleeps_of(thread):
     """How often a thread has gone to sleep, or `None` if it is not asleep now."""
     try:
-        status = Path(f"/proc/{thread}/status").read_text()
+        status = Path(f"/proc/{thread}/status").read_text(errors="replace")
     except OSError:
         return None
     fields = dict(line.split(":\t", 1) for line in status.splitlines() if ":\t" in line)

@@ -31,7 +31,7 @@ const BRIEF_POLLS: usize = 20;
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
+    let status = read_whole(thread, "status").unwrap_or_default();
     let masks =
         status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
     let mut masks = masks.filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok());
@@ -47,19 +47,18 @@ pub struct Rights {
 /// The rights of a request's caller over an inode with these `owners`. `None` for a thread that cannot be seen, or that
 /// made the request in another user's name, as on an overlay file system.
 pub fn rights(InHeader { pid: thread, uid, gid, .. }: InHeader, owners: Owners) -> Option<Rights> {
-    let read_whole = |file| std::fs::read(format!("/proc/{thread}/{file}")).ok();
-    let status = String::from_utf8_lossy(&read_whole("status")?).into_owned();
+    let status = read_whole(thread, "status")?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
     numbers(field("Uid:")?).nth(3).filter(|&file_system_uid| file_system_uid == uid)?;
     // A capability covers only the files of the users and groups in the thread's user namespace.
     let is_mapped = |file, id: u32| {
-        let Some(map) = read_whole(file) else { return false };
+        let Some(map) = read_whole(thread, file) else { return false };
         let covers = |line| match Vec::from_iter(numbers(line))[..] {
             [_, first, count] => id.checked_sub(first).is_some_and(|index| index < count),
             _ => false,
         };
-        std::fs::read(format!("/proc/self/{file}")).is_ok_and(|ours| ours == map)
-            || String::from_utf8_lossy(&map).lines().any(covers)
+        std::fs::read_to_string(format!("/proc/self/{file}")).is_ok_and(|ours| ours == map)
+            || map.lines().any(covers)
     };
     let has_capabilities = is_mapped("uid_map", owners.uid) && is_mapped("gid_map", owners.gid);
     let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
@@ -319,6 +318,11 @@ pub fn position_in(thread: u32, descriptor: u32, inode: u64) -> Option<u64> {
     let about = read(thread, &format!("fdinfo/{descriptor}")).ok()?;
     let field = |name| about.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
     field("pos:").filter(|_| field("ino:").is_none_or(|shown| shown == inode))
+}
+
+/// A thread's name need not be UTF-8: the kernel cuts it at 15 bytes, even within a character.
+fn read_whole(thread: u32, file: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&std::fs::read(directory(thread).join(file)).ok()?).into())
 }
 
 /// The start of one of the thread's files.
