@@ -30,6 +30,7 @@ from harness import (
     libc,
     read_file,
     summary,
+    wait_until,
     write_file,
 )
 
@@ -505,6 +506,24 @@ def test_a_mount_survives_a_crash_after_it_has_followed_a_move_to_a_long_name(la
     write_file("file", b"data")
     lab.crash("mount-0")
     expect(attempt(read_file, "file") == b"data", "the mount has ended")
+
+
+@pytest.mark.parametrize("named", [".", "link"])
+def test_dot_dot_follows_a_move_however_the_mount_point_was_named(lab, named):
+    lab.up()
+    (point := lab.scratch / "point").mkdir()
+    (link := point.with_name("link")).symlink_to(point)
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    path = link if named == "link" else named
+    mount = lab.spawn(lab.binary, "mount", *cluster, "--cache-mib=64", path, directory=point)
+    wait_until(lambda: "mounted on" in mount.output(), "the mount starts")
+    link.unlink()
+    lab.path(1, "running/job").mkdir(parents=True)
+    lab.path(1, "finished").mkdir()
+    os.chdir(point / "running/job")
+    os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
+    outcome = attempt(os.listdir, "..")
+    expect(outcome == ["job"], f"listing .. gives {outcome}")
 
 
 def test_a_working_directory_follows_another_hosts_move(lab):

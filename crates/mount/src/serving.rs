@@ -1,7 +1,9 @@
 //! A serving process: connects to the cluster, takes the mount over from its predecessor, and serves until its
 //! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
 
+use std::ffi::OsStr;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -149,7 +151,9 @@ impl Server {
         let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
-        adapter.set_root(root, config.mount_point);
+        // The supervisor has resolved the path. As it was given, it may not lead into the mount: `.` does not.
+        let resolved = mount.as_ref().map(|mount| OsStr::from_bytes(&mount.path).into());
+        adapter.set_root(root, resolved.unwrap_or(config.mount_point));
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
         if let Some(mount) = mount {
