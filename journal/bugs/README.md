@@ -113,6 +113,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
 | [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |
+| [An upgrade of a mount hid that a `read` into a mapping had lost its bytes](upgrade-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
@@ -173,6 +174,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A client that may only read could hold up a growing write for ever](guest-held-up-a-growing-write.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
+| [A user's mappings could fill the mount's memory](inspection-filled-the-mounts-memory.md) | security |
 | [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [One volume's writer could fill the drives' indexes, whatever its quota](limited-writer-filled-the-indexes.md) | security |
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
@@ -195,6 +197,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Another cluster's manager took the store's term](another-clusters-manager-took-the-term.md) | hang or crash |
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |
 | [A host that kept writing a file starved another host's rename of it](busy-writer-starved-a-rename.md) | hang |
+| [A program whose name is not ASCII could not be killed during an outage](caller-with-a-cut-name-could-not-be-killed.md) | hang or crash |
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
@@ -284,6 +287,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
+| [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |

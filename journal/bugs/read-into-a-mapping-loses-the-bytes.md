@@ -55,7 +55,7 @@ The loss is still silent:
 - to loads and reads before the sync;
 - if the program had modified every page of the buffer since its last write-back, or had punched that range while the file was open;
 - beyond that share of the time, or once 32 MiB of later pages have been kept;
-- if the file has a lease, or the mount's process is replaced first;
+- if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
 - before Linux 6.16, without root, or with the `/proc` of a container, which omits other programs' leases.
 
 **Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.

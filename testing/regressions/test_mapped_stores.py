@@ -722,6 +722,12 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
     expect_the_bytes_or_an_error(lab, array)
 
 
+def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_an_upgrade(lab):
+    array = read_another_file_system_into_a_mapping(lab)
+    lab.catena("remount", lab.path(0, ""))
+    expect_the_bytes_or_an_error(lab, array)
+
+
 @pytest.mark.parametrize(
     "hole", [PAGE, pytest.param(MIB, marks=known_issue("read-into-a-mapping-loses-the-bytes"))]
 )

@@ -7,6 +7,7 @@
 //! | A file's sizes and access | What they were before or after each unanswered call | Exact |
 //! | Pages | Dropped, as their leases are gone | Dropped |
 //! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |
+//! | Kept pages | Lost | Checked, and then lost |
 //! | What the kernel caches of snapshots | Kept | Kept |
 //! | Watched names | Lost, so a rename or a removal can fail with `ESTALE` | Exact |
 //! | Read-ahead windows | Learned again | Kept |
@@ -21,6 +22,7 @@ use parking_lot::{Mutex, RwLockWriteGuard};
 use super::Adapter;
 use crate::fuse::Device;
 use crate::kernel::files::Files;
+use crate::kernel::kept_pages::Check;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::records::Saved;
 
@@ -39,6 +41,8 @@ impl Adapter {
     /// Call shortly before [`Self::hand_over`], while requests are still being served. It leaves that less to copy.
     pub fn prepare_hand_over(&self) {
         self.baselines.prepare_hand_over();
+        // The kept pages end with this process.
+        self.check_kept_pages(Check::All);
     }
 
     /// Call when requests stop being received for a handover, and when it is called off.
