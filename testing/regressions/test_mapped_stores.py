@@ -815,6 +815,29 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, cal
     expect(read_file(lab.path(1, "array")) == data, "some of the bytes that were read are gone")
 
 
+@pytest.mark.parametrize("hidden", [False, True])
+def test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping(lab, hidden):
+    lab.up(hidden_callers=hidden)
+    ours, theirs = map(opened, lab.paths("file"))
+    os.pwrite(ours, b"." * PAGE, 0)
+    mapping = Mapping(ours, PAGE)
+
+    def keep_loading():
+        while True:
+            mapping.load(0, 1)
+            time.sleep(0.0002)
+
+    loader = in_process(keep_loading)
+    for turn in range(200):
+        punch = in_thread(lambda: checked(libc.fallocate(ours, PUNCH_AND_KEEP_SIZE, 96, 16)))
+        time.sleep(turn % 20 / 5000)
+        os.pwrite(theirs, b"t", 100)
+        punch.result()
+        loaded, found = mapping.load(100, 1), os.pread(theirs, 1, 100)
+        expect(loaded == found, f"in turn {turn} the mapping has {loaded}, and the file {found}")
+    loader.kill()
+
+
 def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
     lab.up(mounts=1)
     descriptor, punch_and_keep_size = opened(lab.path(0, "file")), 3

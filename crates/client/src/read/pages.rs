@@ -19,8 +19,8 @@
 //! until a drop in the background has finished.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::thread::ThreadId;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ const MAX_DROP_TIME: Duration = Duration::from_secs(60);
 const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
 /// The same while the truncate [keeps the lease](Pages::kept_by). It is time enough for a dead follower to expire.
 const MAX_DROP_TIME_IF_KEPT: Duration = Duration::from_secs(15);
+/// How long ownership waits for the kernel to finish a punch. The caller may get no core.
+const MAX_WAIT_FOR_PUNCH: Duration = Duration::from_secs(1);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
 /// A run of page reads has ended once none has come for this long.
@@ -87,6 +89,8 @@ pub(crate) struct Pages {
     truncates: u32,
     /// The thread of a truncate that does not need the lease to go back. Recalls wait for the drop, and so for the truncate.
     pub kept_by: Option<ThreadId>,
+    /// Each lasts until the kernel has [zeroed a punch's range](Client::fallocate_for_kernel) in its pages.
+    pub punches: Vec<Weak<()>>,
 }
 
 impl Pages {
@@ -427,7 +431,8 @@ impl Core {
         give_up_mode: impl FnOnce(&mut Guard<'_>) -> Result<T>,
     ) -> Result<T> {
         state.pages.leavers += 1;
-        let outcome = end_page_reads(state)
+        let outcome = await_punches(state)
+            .and_then(|()| end_page_reads(state))
             .and_then(|()| self.drop_pages_in_time(inode, state))
             .and_then(|()| self.apply_write_backs(inode, state))
             .and_then(|()| give_up_mode(state));
@@ -467,6 +472,23 @@ impl Core {
 
 fn is_for_lack_of_room(error: &Error) -> bool {
     error.is_errno(Errno::NOSPC) || error.is_errno(Errno::DQUOT)
+}
+
+/// Page reads go on meanwhile, since the kernel waits for a page that it has to zero.
+fn await_punches(state: &mut Guard<'_>) -> Result<()> {
+    let mut began = Moment::now();
+    while let Some(owner) = &state.owner
+        && state.pages.punches.iter().any(|punch| punch.strong_count() > 0)
+        && Moment::now() < began + MAX_WAIT_FOR_PUNCH
+    {
+        // Neither of these waits for the lease to go back.
+        if owner.is_committing || state.pages.readers > 0 {
+            began = Moment::now();
+        }
+        interrupt::check()?;
+        Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
+    }
+    Ok(())
 }
 
 /// Lets a stream of page reads go on for a turn, so that a program that uses a mapping makes progress however often

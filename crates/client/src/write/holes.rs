@@ -27,6 +27,19 @@ impl Client {
     /// As `fallocate(2)`. The space is set aside in the volume's quota, but not on the drives: every write goes to
     /// fresh space.
     pub fn fallocate(&self, handle: Handle, offset: u64, length: u64, mode: i32) -> Result<()> {
+        self.fallocate_for_kernel(handle, offset, length, mode, &Arc::new(()))
+    }
+
+    /// The kernel zeroes the range in its pages once it has the answer, whatever they hold by then. So no other host may
+    /// write until `unfinished` is dropped, or has [been waited for too long](crate::read::pages).
+    pub fn fallocate_for_kernel(
+        &self,
+        handle: Handle,
+        offset: u64,
+        length: u64,
+        mode: i32,
+        unfinished: &Arc<()>,
+    ) -> Result<()> {
         const KEEP_SIZE: FallocateFlags = FallocateFlags::KEEP_SIZE;
         let mode = FallocateFlags::from_bits_retain(mode as u32);
         let action = mode - KEEP_SIZE;
@@ -54,7 +67,7 @@ impl Client {
                 let has_grown = !mode.contains(KEEP_SIZE);
                 let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
                 self.core
-                    .zero_range(file, range, is_punch)
+                    .zero_range(file, range, is_punch, unfinished)
                     .map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
@@ -116,21 +129,31 @@ impl Core {
 
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch
     /// those that it covers wholly give back their quota too.
-    fn zero_range(self: &Arc<Self>, file: &OpenFile, range: Range<u64>, is_punch: bool) -> Result<()> {
+    fn zero_range(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        range: Range<u64>,
+        is_punch: bool,
+        unfinished: &Arc<()>,
+    ) -> Result<()> {
         let inode = &file.inode;
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
         loop {
+            state.pages.punches.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(unfinished));
+            inode.wait_while(&mut state, |state| state.pages.are_leaving())?;
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
             if let Some(missing) = state.missing_quota_to_punch(&range) {
                 quota::ask(inode, &mut state, missing)?;
-            } else if let Some(outcome) = self.with_drained(inode, &mut state, |state| {
-                self.zero_drained_range(inode, state, &range, is_punch)
-            })? {
-                break outcome?;
+            } else if !state.pages.are_leaving() {
+                state.pages.punches.push(Arc::downgrade(unfinished));
+                let zero = |state: &mut Guard<'_>| self.zero_drained_range(inode, state, &range, is_punch);
+                if let Some(outcome) = self.with_drained(inode, &mut state, zero)? {
+                    break outcome?;
+                }
             }
         }
         // The hole may be in a copy of a chunk: one that is frozen, that a write took across the end of the file, or that

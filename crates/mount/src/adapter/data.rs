@@ -443,16 +443,39 @@ impl Adapter {
         self.write_parts.has_next_part(node, header.unique)
     }
 
-    pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
+    pub(super) fn fallocate(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: FallocateIn,
+        reply: impl FnOnce(),
+    ) -> Result<()> {
+        let unfinished = Arc::new(());
+        self.files.resize(node, || self.allocate(node, header, request, &unfinished).map(|()| reply()))?;
+        if request.mode & !libc::FALLOC_FL_KEEP_SIZE != 0 && self.files.size_if_paged(node).is_some() {
+            self.growth.await_end_of_call(node, header.unique);
+        }
+        Ok(())
+    }
+
+    fn allocate(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: FallocateIn,
+        unfinished: &Arc<()>,
+    ) -> Result<()> {
         let handle = Handle(request.handle);
         if header.uid != 0 {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
-        let allocate = || self.client.fallocate(handle, request.offset, request.length, request.mode).errno();
+        let FallocateIn { offset, length, mode, .. } = request;
+        let allocate = || self.client.fallocate_for_kernel(handle, offset, length, mode, unfinished).errno();
         if request.mode & !libc::FALLOC_FL_KEEP_SIZE == 0 {
             allocate()?;
         } else {
-            let zeroed = request.offset..request.offset.saturating_add(request.length);
+            self.files.note_inode_lock(node, header.unique);
+            let zeroed = offset..offset.saturating_add(length);
             self.files.change_bytes(InodeId(header.node), node, zeroed.clone(), || {
                 // The range can have more pages than are dropped in the time that a write is given.
                 self.files.drop_pages(InodeId(header.node));

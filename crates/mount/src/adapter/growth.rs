@@ -23,6 +23,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// lock, and be waiting for the host that waits for the raise.
 const MAX_WAIT_FOR_CALL: Duration = Duration::from_millis(10);
 const MAX_WAIT_FOR_LOCK: Duration = Duration::from_secs(1);
+/// How long the end of a call is waited for, and how long it is assumed to take if the mount cannot take the lock.
+const MAX_WAIT_FOR_END: Duration = Duration::from_secs(3);
+const USUAL_TIME_TO_END: Duration = Duration::from_millis(100);
 
 /// Follows the sizes of open files, until it is dropped.
 pub struct Growth {
@@ -135,6 +138,17 @@ impl Growth {
                 if is_outdated() { Err(Errno::STALE) } else { Ok(lock) }
             };
             let _ = self.files.raise_for_other_host(node, fetch, take_lock);
+        }
+    }
+
+    /// Waits until the kernel has acted on the answer to `request`, whose caller has the inode lock until then.
+    pub fn await_end_of_call(&self, node: u64, request: u64) {
+        let (began, may_go_on) = (Instant::now(), || !self.files.has_passed_inode_lock(node, request));
+        let may_wait = |waited| waited < MAX_WAIT_FOR_END && may_go_on() && !self.is_quiescing.load(Relaxed);
+        if self.inode_locks.take(node, may_wait).is_none() {
+            while may_go_on() && began.elapsed() < USUAL_TIME_TO_END {
+                std::thread::sleep(Duration::from_millis(1));
+            }
         }
     }
 

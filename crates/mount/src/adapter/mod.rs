@@ -219,8 +219,7 @@ impl Adapter {
                 return self.files.resize(copy.target_node, serve).map(|()| None);
             }
             opcode::FALLOCATE => {
-                let serve = || self.fallocate(node, header, arguments.take()?).map(|()| reply_early(&[]));
-                return self.files.resize(node, serve).map(|()| None);
+                return self.fallocate(node, header, arguments.take()?, || reply_early(&[])).map(|()| None);
             }
             opcode::FSYNC => {
                 let handle = *call.synced.insert(Handle(arguments.take()?));
