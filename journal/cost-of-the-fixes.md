@@ -17,3 +17,10 @@ The command was `testing/measure/from-drives train`, on one otherwise idle 32-co
 | CPU seconds for each GiB | 3.47, 3.03, 3.20 | 3.30, 3.44, 3.39 |
 
 We did not trace the loss to one fix. An earlier comparison, with `92f8c50` and about half of the fixes, showed no difference beyond its machine's noise: 3.0, 5.4 and 7.0 GiB/s before, and 4.3, 7.0 and 6.9 after.
+
+The later fixes, from `bd489013` to `f190f911`, did not change that job. The VM was short of processor time during the first run of `bd489013`.
+
+| From the drives, in the order of the runs | `bd489013` | `f190f911` |
+|---|---|---|
+| Training throughput, GiB/s | 3.90, 6.34, 6.45 | 6.44, 6.51, 6.50 |
+| Checkpoint during that job, GiB/s | 1.27, 2.32, 2.60 | 2.14, 2.66, 2.64 |

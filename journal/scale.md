@@ -8,6 +8,8 @@ failure and sent the data again, and each had to change. With links of 80 Mbit/s
 sharing 32 machines, training used 88.9% of the servers' bandwidth, against 91.5% with 8 servers (one run each). Appends
 during a checkpoint waited up to 182 s, which [a later entry](appends-on-full-links.md) addresses.
 
+These runs predate the bug fixes. The run at full size [has not passed since](../docs/limits.md#scale).
+
 **Problem.** Catena had run on 26 machines. We expected whatever grows as clients times servers to break: threads, buffers, handshakes. That mostly held.
 What broke was the chain table, and then, on real links, nearly every timeout that we had.
 

@@ -11,6 +11,7 @@ for the whole queue, one page after another. This cause is inferred from the log
 
 **Fix.** There are 251 queues, and a caller's address chooses one. Pages and the status, which are built one at a time anyway, wait in none.
 We first tried no queue at all, but one client's flood then made the manager lose its term in four runs of four. With these queues it did so in none of three.
+**The fix has not been through a run at full size.** Later attempts, on a machine that was short of processor time, ended before the first fault.
 
 **Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all.
 

@@ -1,6 +1,6 @@
 # A change of manager after a power cut let meta serve an old copy of etcd
 
-**Status:** fixed. **Kind:** lost data. **Area:** etcd, meta and backups.
+**Status:** fixed. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** etcd had lost its last write in a power cut, and both servers that [knew of that write](old-copy-of-etcd-was-served.md) were still down. Meta was waiting for them.
 The managers restarted, and meta led from the old copy. It did so too if the server that had returned lost power again.

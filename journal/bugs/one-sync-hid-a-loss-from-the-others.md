@@ -9,7 +9,7 @@
 **Fix.** Meta remembers the latest loss that has been reported, and a descriptor remembers that value from its `open`. Its `fsync` fails once if the value has risen. The first report recalls the file's names leases, so that a later `open` knows of it.
 A sync that is killed before meta has recorded its report withdraws the report.
 
-A descriptor that has outlived its mount's process, and a rename or a link, still see only a loss that no sync has reported.
+A rename or a link sees only a loss that no sync has reported. So did [a descriptor that had outlived its mount's process](open-descriptor-missed-a-loss.md), until a later fix.
 
 **Cost.** The first report waits for the recall, and its caller cannot be killed while meta has the request and does not answer. A file that has had a loss keeps one small record until it is emptied or removed.
 

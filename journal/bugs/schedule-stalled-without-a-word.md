@@ -1,6 +1,6 @@
 # A schedule stalled and showed no failure
 
-**Status:** fixed. **Kind:** broken promise. **Area:** snapshots.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** All hosts died, and meta restarted. For minutes the volume's schedules took no snapshot, and neither `catena snapshot schedule` nor the log said why.
 

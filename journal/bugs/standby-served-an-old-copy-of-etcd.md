@@ -1,6 +1,6 @@
 # A meta standby that outlived a power cut served an old copy of etcd
 
-**Status:** fixed. **Kind:** lost data. **Area:** etcd, meta and backups.
+**Status:** fixed. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** etcd lost its last change in a power cut that also hit the meta leader, the hosts and the storage servers. The standby kept running, and had not read that change yet.
 It led from the old copy while both [witnesses of the change](old-copy-of-etcd-was-served.md) were still down, and their chains were unproven.
