@@ -15,7 +15,7 @@ clients before it serves. After all of etcd has restarted, new processes write n
 `catena backup --from-store` turns a refused store into a backup, so that a restore loses only what the store lacks.
 
 Those three miss the last two seconds, if every member loses them and every host and meta leader dies too. So the leader also has two storage servers write
-the log's position to a drive, after each commit and before its replies. Any two will do: it asks another every 20 ms. A new meta process asks every server
+the log's position to a drive, after each commit and before its replies. Any two will do: it asks another every 20 ms. ([It now uses a third](old-copy-is-served-while-its-witnesses-are-away.md).) A new meta process asks every server
 before it campaigns. If two or more are silent and unproven chains wait for their drives, as after a power cut, it waits for those servers or for `catena trust`. A leader goes on asking
 the servers that were silent, and a drive keeps a position for each recent term, so one that returns late still shows the loss.
 If no drive takes a position within 0.5 s, the replies go out without it, because names must not hang with the drives. Only the other witnesses know of such a change.

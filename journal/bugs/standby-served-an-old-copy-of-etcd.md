@@ -7,9 +7,13 @@ It led from the old copy while both [witnesses of the change](old-copy-of-etcd-w
 
 **Cause.** A meta process asked the drives only before its first campaign.
 
-**Fix.** A standby that has not been able to read its store for 3 s stops campaigning, and asks again as a new process does. A running leader ends that wait at once.
-An etcd that goes back in time within 3 s, which is less than any reboot takes, is still found only after the standby has begun to lead.
+**A first fix** asked again after 3 s without an answer from etcd. It missed an etcd that restarted sooner, and a former leader that had not begun to stand by when the power failed.
 
-**Cost.** If etcd is unreachable for 3 s and the leader dies too, the standby needs a manager before it campaigns, and waits up to a second more if a storage server is down.
+**Fix.** etcd cannot restart without an election of its own, and each of its answers names its term. Just before a meta server would take over, it asks the drives, unless it has done so
+or has seen a leader renew in etcd's present term. It then also waits for the running clients, as a new process does.
 
-**Test.** `test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too` in `testing/regressions/test_old_stores.py`.
+**Cost.** It is paid only if etcd's leader and the meta leader fail together. The standby then needs a manager.
+On a busy lab, `mkdir` stalled for 1.5 s as before, for 2.0 s in place of 1.6 s if a storage server failed too, for 2.6 s in place of 1.5 s if two did, and for 4.7 s in place of 2.8 s if a host did.
+
+**Test.** `test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too`, `test_a_standby_asks_the_witnesses_however_quickly_etcd_has_restarted` and
+`test_a_leader_that_was_deposed_before_the_power_cut_asks_the_witnesses` in `testing/regressions/test_old_stores.py`.

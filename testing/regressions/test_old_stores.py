@@ -15,6 +15,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -233,6 +234,124 @@ def test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too(l
     has_exited = eventually(lambda: not lab.is_running(standby))
     expect(has_exited and "old copy" in lab.log(standby), "the old copy is not refused")
     expect("leading" not in lab.log(standby), "it was served for a moment")
+
+
+def up_with_a_standby(lab):
+    lab.up("--etcd")
+    write_file(lab.path(0, "old"), b"old")
+    wait_until(lambda: all("standing by" in lab.log(it) for it in METAS), "both have loaded")
+
+
+def standby_and_leader(lab):
+    def last_term(meta):
+        return max(map(int, re.findall(r"leading.*term=(\d+)", lab.log(meta))), default=0)
+
+    return sorted(METAS, key=last_term)
+
+
+def expect_refusal_by(lab, meta, log_before):
+    """Waits until the meta server exits, which it must do without leading again."""
+
+    def log():
+        return lab.log(meta)[len(log_before) :]
+
+    eventually(lambda: not lab.is_running(meta) or "leading" in log())
+    expect("leading" not in log(), "the old copy is served for a moment")
+    expect("is an old copy" in log() or "gone back in time" in log(), "the old copy is not refused")
+
+
+def test_a_standby_asks_the_witnesses_however_quickly_etcd_has_restarted(lab):
+    up_with_a_standby(lab)
+    commands = [lab.command_line(member) for member in ETCD]
+    stop_the_drives_learning(lab)
+    # Lets the volume fall idle. A standby that has read past the copy needs no witness.
+    time.sleep(3)
+    lab.copy_disks(*ETCD)
+    standby, leader = standby_and_leader(lab)
+    lab.signal(signal.SIGSTOP, standby)
+    log_before = lab.log(standby)
+    os.mkdir(lab.path(0, "new"))
+    lab.signal(signal.SIGSTOP, leader, *MOUNTS)
+    lab.signal(signal.SIGKILL, *ETCD)
+    wait_until(lambda: not any(map(lab.is_running, ETCD)), "etcd is down")
+    lab.roll_back(*ETCD)
+    for command in commands:
+        lab.spawn(*command)
+    lab.signal(signal.SIGCONT, standby)
+    lab.kill(leader, *MOUNTS)
+    start(lab, *MANAGERS)
+    expect_refusal_by(lab, standby, log_before)
+
+
+def test_a_leader_that_was_deposed_before_the_power_cut_asks_the_witnesses(lab):
+    up_with_a_standby(lab)
+    second, first = standby_and_leader(lab)
+    lab.signal(signal.SIGSTOP, first)
+    log_before = lab.log(first)
+    write_file(lab.path(0, "later"), b"later")
+    stop_the_drives_learning(lab)
+    lab.copy_disks(*ETCD)
+    os.mkdir(lab.path(0, "new"))
+    lab.kill(*ETCD, second, *MOUNTS)
+    lab.roll_back(*ETCD)
+    lab.signal(signal.SIGCONT, first)
+    start(lab, *ETCD, *MANAGERS)
+    expect_refusal_by(lab, first, log_before)
+
+
+def test_a_leader_that_outlives_the_power_cut_does_not_vouch_for_the_old_copy(lab):
+    up_with_a_standby(lab)
+    stop_the_drives_learning(lab)
+    lab.copy_disks(*ETCD)
+    standby, leader = standby_and_leader(lab)
+    lab.signal(signal.SIGSTOP, standby)
+    log_before = lab.log(standby)
+    os.mkdir(lab.path(0, "new"))
+    lab.kill(*ETCD, *MOUNTS)
+    lab.signal(signal.SIGCONT, standby)
+    lab.roll_back(*ETCD)
+    start(lab, *ETCD)
+    # The standby sees any renewals, but no session expires yet, which would take a commit.
+    eventually(lambda: "another server leads" in lab.log(leader), 3)
+    lab.kill(leader)
+    start(lab, *MANAGERS)
+    expect_refusal_by(lab, standby, log_before)
+
+
+def serves_without(lab, count):
+    """Whether the old copy is served while `count` witnesses are away, and no other server reboots."""
+    lab.up("--etcd", servers=6)
+    write_file(lab.path(0, "old"), b"old")
+    stop_the_drives_learning(lab)
+    lab.copy_disks(*ETCD)
+    files = {server: lab.drive(server) / "positions" for server in lab.servers()}
+
+    def recorded():
+        return {server: file.read_bytes() for server, file in files.items() if file.exists()}
+
+    before = recorded()
+    os.mkdir(lab.path(0, "new"))
+    # On a busy machine, meta passes over a server that is slow.
+    eventually(lambda: len(recorded().items() - before.items()) >= 3, 2)
+    lab.kill(*ETCD, *METAS, *MOUNTS)
+    lab.power_cut(*[server for server, _ in sorted(recorded().items() - before.items())][:count])
+    lab.roll_back(*ETCD)
+    start(lab, *ETCD, *LEADERS)
+    eventually(lambda: terms_led(lab) > 1 or not any(map(lab.is_running, METAS)))
+    return terms_led(lab) > 1
+
+
+def terms_led(lab):
+    return sum(lab.log(meta).count("leading") for meta in METAS)
+
+
+def test_an_old_copy_is_refused_while_two_witnesses_are_away_and_their_chains_serve(lab):
+    expect(not serves_without(lab, 2), "the old copy is served")
+
+
+@known_issue("old-copy-is-served-while-its-witnesses-are-away", sometimes=True)
+def test_an_old_copy_is_not_served_while_every_witness_is_away(lab):
+    expect(not serves_without(lab, None), "the old copy is served")
 
 
 @pytest.mark.parametrize("dead", [1, 2, 3])

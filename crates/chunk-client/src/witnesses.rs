@@ -14,6 +14,8 @@ use crate::call::{Call, wait};
 use crate::deadline::TICK;
 use crate::{ChunkClient, Shared};
 
+/// As many servers are asked as a chain has members, so that a witness is left when the chains serve without two servers.
+const WANTED_WITNESSES: usize = 3;
 /// The servers to choose from are members of the first chains that are tried.
 const MAX_SERVERS: usize = 8;
 const MAX_CHAINS: u32 = 64;
@@ -66,14 +68,16 @@ impl<'a> Server<'a> {
 }
 
 impl PositionRecorder<'_> {
-    /// Returns once the position is durable on [`WITNESSES`] servers, or on all that answer in time.
+    /// Returns once the position is durable on [`WITNESSES`] servers and a third has had a moment to join them, or once it
+    /// is durable on all that answer in time.
     pub fn record(&mut self, position: TermPosition) {
         let (began, wanted) = (Instant::now(), Some(position));
         self.choose_servers();
         loop {
             self.servers.iter_mut().for_each(Server::advance);
             let recorded = self.servers.iter().filter(|server| server.recorded == wanted).count();
-            if recorded >= WITNESSES || began.elapsed() >= MAX_WAIT {
+            let enough = if began.elapsed() < HEDGE_AFTER { WANTED_WITNESSES } else { WITNESSES };
+            if recorded >= enough || began.elapsed() >= MAX_WAIT {
                 break;
             }
             let awaited = self.servers.iter().filter(|it| it.sent == wanted && it.is_awaited()).count();
@@ -81,9 +85,9 @@ impl PositionRecorder<'_> {
             let is_free =
                 |it: &&mut Server| it.call.is_none() && it.sent != wanted && it.retry_at <= Instant::now();
             let free = self.servers.iter_mut().find(is_free);
-            if let Some(server) = free.filter(|_| recorded + awaited < WITNESSES + hedges) {
+            if let Some(server) = free.filter(|_| recorded + awaited < WANTED_WITNESSES + hedges) {
                 server.send(self.shared, self.volume, position);
-            } else if self.servers.iter().any(Server::is_awaited) {
+            } else if awaited > 0 || recorded < WITNESSES && self.servers.iter().any(Server::is_awaited) {
                 let calls = self.servers.iter().filter_map(|server| server.call.as_ref());
                 wait(&mut Vec::from_iter(calls.map(|(call, _)| call.interest())), TICK);
             } else {

@@ -284,7 +284,7 @@ fn leaderless_warning(volume: u32, status: &Status) -> String {
     let otherwise =
         if status.unproven.is_empty() { "" } else { ", or run `catena trust --drives-are-current`" };
     format!(
-        "{stall}. A meta server that is new or has lost touch with its store waits for {named}{more}, which may \
+        "{stall}. A meta server that is new or has seen etcd restart waits for {named}{more}, which may \
          know of changes that the store has lost. Start them{otherwise}"
     )
 }

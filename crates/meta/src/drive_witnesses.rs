@@ -1,8 +1,7 @@
 //! Hears the drives on which earlier leaders have recorded the position of the volume's log.
 //!
-//! A leader records each position on two servers before it releases the replies. Nothing says which two, so every server
-//! is asked: before a process campaigns that is new or has been out of touch with its store, and in each term until all
-//! have answered.
+//! A leader records each position on two or three servers before it releases the replies. Nothing says which, so every
+//! server is asked: by a new process, before a takeover if etcd may have restarted, and in each term until all have answered.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -19,6 +18,8 @@ use tokio::time::sleep;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For servers that the manager does not hear either, and for the last one. A failover would otherwise wait for the dead.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 const STARTING_INTERVAL: Duration = Duration::from_millis(200);
 const LEADING_INTERVAL: Duration = Duration::from_secs(1);
 /// While a leader waits for servers, it asks the manager for their addresses once in so many rounds.
@@ -42,32 +43,19 @@ impl<'a> DriveWitnesses<'a> {
         Self { guard, chunks, heard: BTreeSet::new(), reached: BTreeSet::new() }
     }
 
-    /// Returns the positions that the servers have. If both witnesses may be among servers that have yet to return from a
-    /// power cut, it waits for them, for as long as their chains do. A running leader has done that already, and ends the wait.
-    pub async fn hear_before_campaign(mut self) -> anyhow::Result<Vec<LogPosition>> {
-        let (role, mut seen) = (self.guard.role, Vec::new());
-        let until_a_leader_renews = async {
-            let first = role.last_renewal().await;
-            while role.last_renewal().await <= first {
-                sleep(STARTING_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            outcome = self.hear_enough(&mut seen) => outcome?,
-            () = until_a_leader_renews => {}
-        }
-        Ok(seen)
-    }
-
-    async fn hear_enough(&mut self, seen: &mut Vec<LogPosition>) -> anyhow::Result<()> {
+    /// Passes on the positions that the servers have. If every witness may be among servers that have yet to return from a
+    /// power cut, it waits for them, for as long as their chains do.
+    pub async fn hear_before_campaign(mut self, remember: impl Fn(LogPosition)) -> anyhow::Result<()> {
         let (began, mut has_warned) = (Instant::now(), false);
         let mut last_awaited = began;
         loop {
             let status = self.status().await?;
-            for position in self.ask(&status).await? {
-                if !seen.contains(&position) {
-                    seen.push(position);
-                }
+            self.ask(&status, SHORT_TIMEOUT).await?.into_iter().for_each(&remember);
+            let silent = self.silent(&status);
+            if silent.len() >= WITNESSES
+                && status.servers.iter().any(|it| it.up && silent.contains(&it.address))
+            {
+                self.ask(&status, ANSWER_TIMEOUT).await?.into_iter().for_each(&remember);
             }
             if self.awaited(&status, false) >= WITNESSES {
                 last_awaited = Instant::now();
@@ -95,7 +83,7 @@ impl<'a> DriveWitnesses<'a> {
         loop {
             let status = self.status().await?;
             for _ in 0..ROUNDS_PER_STATUS {
-                if self.ask(&status).await?.into_iter().any(&is_lacking) {
+                if self.ask(&status, ANSWER_TIMEOUT).await?.into_iter().any(&is_lacking) {
                     return Ok(());
                 }
                 if self.silent(&status).is_empty() {
@@ -125,10 +113,9 @@ impl<'a> DriveWitnesses<'a> {
         silent.filter(|it| status.awaited_servers.contains(&it.name) || has_grace && is_late(it)).count()
     }
 
-    async fn ask(&mut self, status: &Status) -> anyhow::Result<Vec<LogPosition>> {
+    async fn ask(&mut self, status: &Status, limit: Duration) -> anyhow::Result<Vec<LogPosition>> {
         let (chunks, volume, servers) = (self.chunks.clone(), self.guard.volume.0, self.silent(status));
-        let answers =
-            tokio::task::spawn_blocking(move || chunks.positions(volume, &servers, ANSWER_TIMEOUT)).await?;
+        let answers = tokio::task::spawn_blocking(move || chunks.positions(volume, &servers, limit)).await?;
         self.reached.extend(answers.iter().map(|(address, _)| *address));
         self.heard.extend(answers.iter().filter(|(_, it)| it.is_complete).map(|(address, _)| *address));
         let positions = answers.into_iter().flat_map(|(_, answer)| answer.terms);

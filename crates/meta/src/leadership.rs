@@ -16,7 +16,7 @@ use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Credentials, Handler, Peer, encoding};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::DriveWitnesses;
 use crate::lineage::LineageGuard;
@@ -29,8 +29,6 @@ use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
-/// Longer than an election in etcd, so that an ordinary failover does not wait for the manager and the drives.
-const MIN_REBOOT_TIME: Duration = Duration::from_secs(3);
 /// How long a standby holds a poll, in case it is about to lead. If thousands of clients were refused at
 /// once, their retries would delay its election.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
@@ -47,7 +45,8 @@ pub struct Leadership {
     term: watch::Sender<Option<Arc<Term>>>,
     signer: PositionSigner,
     /// Where this server's last term ended, as it is a witness too, and what the drives have had since.
-    seen: Mutex<Option<Vec<LogPosition>>>,
+    seen: Mutex<Vec<LogPosition>>,
+    is_new_process: AtomicBool,
     was_answered: AtomicBool,
     relay: Relay,
     metrics: Metrics,
@@ -70,6 +69,7 @@ impl Leadership {
             term,
             signer: PositionSigner::new(credentials),
             seen: Mutex::default(),
+            is_new_process: AtomicBool::new(true),
             was_answered: AtomicBool::new(false),
             relay,
             metrics: Metrics::default(),
@@ -107,7 +107,7 @@ impl Leadership {
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let witnesses =
             lineage_guard.history().await?.begin_term(Lineage { lineage_id, revision: reader.revision() });
-        if self.seen.lock().iter().flatten().any(|&seen| witnesses.is_lacking(seen)) {
+        if self.seen.lock().iter().any(|&seen| witnesses.is_lacking(seen)) {
             return self.refuse_store(&leader, &witnesses).await;
         }
         let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
@@ -119,7 +119,7 @@ impl Leadership {
         let _end = OnDrop(|| {
             self.term.send_replace(None);
             term.end();
-            *self.seen.lock() = Some(vec![term.position()]);
+            *self.seen.lock() = vec![term.position()];
         });
         term.start_committing(self.metrics.commits.clone())?;
         let collect_and_follow = async {
@@ -162,8 +162,11 @@ impl Leadership {
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
         let lineage_id = lineage_guard.check(&mut reader).await?;
-        if lineage_id.is_some() && self.seen.lock().is_none() {
-            self.hear_drives(lineage_guard).await?;
+        // A volume that is new has nothing to lose yet.
+        let hear_drives =
+            |is_new: bool| async move { if is_new { Ok(()) } else { self.hear_drives(lineage_guard).await } };
+        if self.is_new_process.swap(false, Ordering::Relaxed) {
+            self.role.check_for_loss(hear_drives(lineage_id.is_none())).await?;
         }
         self.report_release(false).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
@@ -171,12 +174,17 @@ impl Leadership {
         // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
         let address = self.address.to_string();
-        let leader = loop {
-            tokio::select! {
-                leader = self.role.campaign_from(&address, era.first_term()) => break leader,
-                outcome = self.follow_while_in_touch(&mut reader) => outcome?,
+        let follow = async {
+            loop {
+                sleep(FOLLOW_INTERVAL).await;
+                if let Err(error) = reader.catch_up(&self.role).await {
+                    return error;
+                }
             }
-            self.hear_drives(lineage_guard).await?;
+        };
+        let leader = tokio::select! {
+            leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
+            error = follow => return Err(error),
         };
         reader.catch_up(&self.role).await?;
         if let Err(error) = lineage_guard.check_again(&reader).await {
@@ -192,25 +200,14 @@ impl Leadership {
         Ok(lineage_id.map(|lineage_id| (leader, reader, lineage_id)))
     }
 
-    /// Returns once the store has not been read for so long that its machines may have rebooted, and lost changes that
-    /// this server never saw.
-    async fn follow_while_in_touch(&self, reader: &mut Reader) -> anyhow::Result<()> {
-        loop {
-            let deadline = tokio::time::Instant::now() + MIN_REBOOT_TIME;
-            sleep(FOLLOW_INTERVAL).await;
-            match timeout_at(deadline, reader.catch_up(&self.role)).await {
-                Ok(outcome) if tokio::time::Instant::now() < deadline => outcome?,
-                outcome => return outcome.unwrap_or(Ok(())),
-            }
-        }
-    }
-
     async fn hear_drives(&self, lineage_guard: &LineageGuard<'_>) -> anyhow::Result<()> {
-        let mut heard = DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign().await?;
-        let mut seen = self.seen.lock();
-        heard.retain(|position| !seen.iter().flatten().any(|known| known == position));
-        seen.get_or_insert_default().extend(heard);
-        Ok(())
+        let remember = |position| {
+            let mut seen = self.seen.lock();
+            if !seen.contains(&position) {
+                seen.push(position);
+            }
+        };
+        DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign(remember).await
     }
 
     /// Tells the volume how full its store is, and logs a warning when a limit is near.

@@ -107,8 +107,8 @@ impl Leader {
         self.inherited_anchor
     }
 
-    /// Whether this process saw an earlier leader write while it stood by. If not, the store may have been restarted or
-    /// replaced since that leader last used it.
+    /// Whether this process saw an earlier leader write while it stood by, and etcd has had no election of its own since.
+    /// If not, the store may have been restarted or replaced since that leader last used it.
     pub fn saw_predecessor(&self) -> bool {
         self.saw_predecessor
     }

@@ -34,6 +34,7 @@ mod location;
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -107,9 +108,31 @@ impl Role {
 
     /// As [`Self::campaign`], for a term that is at least `min_term`.
     pub async fn campaign_from(&self, address: &str, min_term: u64) -> Leader {
+        let no_check = || async { Ok::<(), Infallible>(()) };
+        let Ok(leader) = self.campaign_with_check(address, min_term, no_check).await;
+        leader
+    }
+
+    /// Runs `check`, which looks outside the store for changes that the store has lost. A running leader has done that
+    /// already, and ends it early.
+    pub async fn check_for_loss<E>(&self, check: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         match &self.0 {
-            Backend::Etcd(role) => role.campaign(address, min_term).await,
-            Backend::Embedded(role) => role.campaign(min_term).await,
+            Backend::Etcd(role) => role.check_for_loss(check).await,
+            Backend::Embedded(_) => check.await,
+        }
+    }
+
+    /// As [`Self::campaign_from`]. Just before it would take over, it [checks for a loss](Self::check_for_loss) if etcd
+    /// may have restarted since this process last did so, or last saw a leader write.
+    pub async fn campaign_with_check<E, F: Future<Output = Result<(), E>>>(
+        &self,
+        address: &str,
+        min_term: u64,
+        check: impl Fn() -> F,
+    ) -> Result<Leader, E> {
+        match &self.0 {
+            Backend::Etcd(role) => role.campaign(address, min_term, check).await,
+            Backend::Embedded(role) => Ok(role.campaign(min_term).await),
         }
     }
 
@@ -141,14 +164,6 @@ impl Role {
             Backend::Embedded(_) => {
                 CheckInAck { candidate: CandidateId(0), interval: handover::MAX_INTERVAL }
             }
-        }
-    }
-
-    /// A number that rises whenever a leader in another process renews its lease.
-    pub async fn last_renewal(&self) -> i64 {
-        match &self.0 {
-            Backend::Etcd(role) => role.last_renewal().await,
-            Backend::Embedded(_) => 0,
         }
     }
 

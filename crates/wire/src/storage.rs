@@ -143,7 +143,7 @@ pub enum Response {
     Positions(Positions),
 }
 
-/// How many servers record each position of a volume's log, so that one of them may be lost.
+/// How many servers, at the least, record each position of a volume's log, so that one of them may be lost.
 pub const WITNESSES: usize = 2;
 
 /// What one server's drives have recorded of one volume's log.

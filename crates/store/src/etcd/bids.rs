@@ -59,7 +59,7 @@ impl Role {
 
     async fn put_while_led_by(&self, holder: &Holder, key: &[u8], value: &[u8]) {
         let put = Transaction {
-            condition: Condition::value_is(&self.holder_key, &holder.0),
+            conditions: vec![Condition::value_is(&self.holder_key, &holder.0)],
             then: vec![Operation::put(key, value)],
             otherwise: Vec::new(),
         };

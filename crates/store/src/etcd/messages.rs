@@ -105,7 +105,8 @@ impl Operation {
     }
 
     pub fn only_if(condition: Condition, operation: Self) -> Self {
-        let nested = Transaction { condition, then: vec![operation], otherwise: Vec::new() };
+        let nested =
+            Transaction { conditions: vec![condition], then: vec![operation], otherwise: Vec::new() };
         Self { request: Some(Request::Transaction(nested.into())) }
     }
 
@@ -143,6 +144,10 @@ impl Condition {
         Self { comparison: 0, target: 3, key: key.to_vec(), mod_revision: None, value: Some(value.to_vec()) }
     }
 
+    pub fn value_is_above(key: &[u8], value: &[u8]) -> Self {
+        Self { comparison: 1, ..Self::value_is(key, value) }
+    }
+
     pub fn value_is_below(key: &[u8], value: &[u8]) -> Self {
         Self { comparison: 2, ..Self::value_is(key, value) }
     }
@@ -150,8 +155,9 @@ impl Condition {
 
 #[derive(Clone, Message)]
 pub struct Transaction {
-    #[prost(message, required, tag = 1)]
-    pub condition: Condition,
+    /// All must hold.
+    #[prost(message, repeated, tag = 1)]
+    pub conditions: Vec<Condition>,
     #[prost(message, repeated, tag = 2)]
     pub then: Vec<Operation>,
     #[prost(message, repeated, tag = 3)]

@@ -14,7 +14,8 @@
 //! All roles share one more key, with which a new process [checks etcd's members](members).
 //!
 //! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed leader and
-//! rejects a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
+//! rejects a duplicate, and reading `serial` tells a leader what became of an unanswered attempt. A renewal fails if
+//! `serial` has gone back, so a leader whose batches etcd has lost is deposed at once.
 
 mod bids;
 mod client;
@@ -24,6 +25,7 @@ mod renewal;
 mod scan;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_types::Moment;
@@ -111,10 +113,30 @@ fn decode_renewal_time(bytes: &[u8]) -> Option<RenewalTime> {
 /// The election's keys, as a standby has read them.
 struct ElectionState {
     holder: Holder,
-    /// The revision of the renewal record.
-    renewal_revision: i64,
+    sighting: Sighting,
     renewal_time: Option<RenewalTime>,
     nomination: Option<Nomination>,
+}
+
+/// How far etcd had come at one read of the election's keys.
+#[derive(Clone, Copy)]
+struct Sighting {
+    raft_term: u64,
+    /// The revision of the renewal record.
+    renewal_revision: i64,
+}
+
+impl Sighting {
+    /// Whether etcd has kept running since `earlier`. It cannot restart without an election of its own. An old copy may
+    /// reach the same term again, but it then has an older renewal record.
+    fn continues(self, earlier: Self) -> bool {
+        self.raft_term == earlier.raft_term && self.renewal_revision >= earlier.renewal_revision
+    }
+
+    /// Whether a leader has written since `earlier`, and etcd has kept running.
+    fn shows_renewal_since(self, earlier: Self) -> bool {
+        self.continues(earlier) && self.renewal_revision > earlier.renewal_revision
+    }
 }
 
 /// One role's keys in etcd, and this process's state as a candidate for it.
@@ -132,6 +154,8 @@ pub struct Role {
     data_prefix: Vec<u8>,
     leader_address: Mutex<Option<String>>,
     members_checked: OnceCell<()>,
+    /// When this process last checked that etcd had lost nothing, or saw a leader write, which has checked that itself.
+    checked_at: Mutex<Option<Sighting>>,
 }
 
 impl Role {
@@ -153,6 +177,7 @@ impl Role {
             data_prefix: key("data/"),
             leader_address: Mutex::default(),
             members_checked: OnceCell::new(),
+            checked_at: Mutex::default(),
         }
     }
 
@@ -164,32 +189,60 @@ impl Role {
         self.members_checked.get_or_try_init(|| members::check(&self.client)).await.copied()
     }
 
-    pub async fn campaign(self: &Arc<Self>, address: &str, min_term: u64) -> Leader {
-        let (mut watch, mut first_revision) = (Watch::default(), None);
+    pub async fn check_for_loss<E>(&self, check: impl Future<Output = Result<(), E>>) -> Result<(), E> {
+        let mut last = self.read_election().await.sighting;
+        let began = last;
+        let until_a_leader_writes = async {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                let sighting = self.read_election().await.sighting;
+                if sighting.shows_renewal_since(std::mem::replace(&mut last, sighting)) {
+                    return sighting;
+                }
+            }
+        };
+        let checked_at = tokio::select! {
+            outcome = check => outcome.map(|()| began)?,
+            sighting = until_a_leader_writes => sighting,
+        };
+        *self.checked_at.lock() = Some(checked_at);
+        Ok(())
+    }
+
+    pub async fn campaign<E, F: Future<Output = Result<(), E>>>(
+        self: &Arc<Self>,
+        address: &str,
+        min_term: u64,
+        check: impl Fn() -> F,
+    ) -> Result<Leader, E> {
+        let (mut watch, mut last, mut last_renewal) = (Watch::default(), None, None);
         loop {
-            let ElectionState { holder: current, renewal_revision, renewal_time, nomination } =
+            let ElectionState { holder: current, sighting, renewal_time, nomination } =
                 self.read_election().await;
-            let silent = watch.saw(renewal_revision as u64, renewal_time, Moment::now());
-            let saw_predecessor = *first_revision.get_or_insert(renewal_revision) != renewal_revision;
+            let silent = watch.saw(sighting.renewal_revision as u64, renewal_time, Moment::now());
+            if last.replace(sighting).is_some_and(|last| sighting.shows_renewal_since(last)) {
+                last_renewal = Some(sighting);
+                *self.checked_at.lock() = last_renewal;
+            }
             *self.leader_address.lock() = current.address();
             let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, current.term()));
             if silent || is_nominated || current.address().is_none() {
+                if !self.checked_at.lock().is_some_and(|checked_at| sighting.continues(checked_at)) {
+                    self.check_for_loss(check()).await?;
+                    continue;
+                }
                 let holder = Holder::new(min_term.max(current.term() + 1), self.candidate, address);
-                if self.acquire_term(&holder, renewal_revision).await {
+                if self.acquire_term(&holder, sighting.renewal_revision).await {
                     *self.leader_address.lock() = None;
                     let mut leader = self.become_leader(holder, watch.last_anchor(Moment::now()));
-                    leader.saw_predecessor = saw_predecessor;
+                    leader.saw_predecessor = last_renewal.is_some_and(|seen| sighting.continues(seen));
                     if leader.valid().await.is_ok() {
-                        return leader;
+                        return Ok(leader);
                     }
                 }
             }
             tokio::join!(self.bid_against(&current), tokio::time::sleep(RENEWAL_INTERVAL));
         }
-    }
-
-    pub async fn last_renewal(&self) -> i64 {
-        self.read_election().await.renewal_revision
     }
 
     pub async fn store_bytes(&self) -> Option<u64> {
@@ -202,18 +255,19 @@ impl Role {
         let answer = self.read_newest(&election_keys, RENEWAL_INTERVAL).await;
         let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
         let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
-        let renewal_revision = find(&self.renewal_key);
+        let renewal = find(&self.renewal_key);
+        let renewal_revision = renewal.map_or(0, |entry| entry.mod_revision);
         ElectionState {
             holder,
-            renewal_revision: renewal_revision.map_or(0, |entry| entry.mod_revision),
-            renewal_time: renewal_revision.and_then(|entry| decode_renewal_time(&entry.value)),
+            sighting: Sighting { raft_term: answer.header.raft_term, renewal_revision },
+            renewal_time: renewal.and_then(|entry| decode_renewal_time(&entry.value)),
             nomination: find(&self.nominee_key).and_then(|entry| bids::decode_nomination(&entry.value)),
         }
     }
 
     async fn acquire_term(&self, holder: &Holder, renewal_revision: i64) -> bool {
         let acquire_term = Transaction {
-            condition: Condition::revision_is(&self.renewal_key, renewal_revision),
+            conditions: vec![Condition::revision_is(&self.renewal_key, renewal_revision)],
             then: self.install(holder),
             otherwise: vec![Operation::get(&self.holder_key)],
         };
@@ -233,16 +287,21 @@ impl Role {
     /// Validity comes from renewals alone: the term may have been acquired by an attempt that was sent long ago.
     fn become_leader(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
         let state = watch::Sender::new(LeaderState::Elected(LeaderLease::default()));
-        let committer = Committer { role: self.clone(), holder: holder.clone(), batches: 0 };
+        let committer = Committer::new(self, &holder);
+        let confirmed = committer.confirmed.clone();
         let leader = Leader::new(holder.term(), inherited_anchor, state.clone(), Backend::Etcd(committer));
         tokio::spawn(self.clone().answer_bids(holder.clone(), state.clone(), leader.outbid.clone()));
         let role = self.clone();
-        renewal::start(
-            Client::new(&self.cluster),
-            move |asked, raft_term| role.renewal(&holder, asked, raft_term),
-            state,
-            leader.progress.clone(),
-        );
+        let renewal = move |asked, raft_term| {
+            let mut renewal = role.renewal(&holder, asked, raft_term);
+            // Standbys take a renewal as proof that etcd has lost nothing. A request that writes nothing may be
+            // answered by a member that is behind, so it must not have this condition.
+            if let Some(before) = asked.and(confirmed.load(Ordering::Relaxed).checked_sub(1)) {
+                renewal.conditions.push(Condition::value_is_above(&role.serial_key, &holder.serial(before)));
+            }
+            renewal
+        };
+        renewal::start(Client::new(&self.cluster), renewal, state, leader.progress.clone());
         leader
     }
 
@@ -259,7 +318,7 @@ impl Role {
         };
         let put_raft_term = |term: u64| Operation::put(members::RAFT_TERM_KEY, &term.to_be_bytes());
         Transaction {
-            condition: Condition::value_is(&self.holder_key, &holder.0),
+            conditions: vec![Condition::value_is(&self.holder_key, &holder.0)],
             then: asked.map(put_renewal).into_iter().chain(asked.and(raft_term).map(put_raft_term)).collect(),
             otherwise: Vec::new(),
         }
@@ -291,16 +350,26 @@ pub struct Committer {
     role: Arc<Role>,
     holder: Holder,
     batches: u64,
+    /// How many of them etcd has confirmed.
+    confirmed: Arc<AtomicU64>,
 }
 
 impl Committer {
+    fn new(role: &Arc<Role>, holder: &Holder) -> Self {
+        Self { role: role.clone(), holder: holder.clone(), batches: 0, confirmed: Arc::default() }
+    }
+
     pub async fn commit(&mut self, batch: &Batch) -> Result<(), Deposed> {
         let time_limit =
             TIMEOUT + TIMEOUT_PER_KEY * batch.len() as u32 + TIMEOUT_PER_KIB * (batch.bytes() >> 10) as u32;
         let answer = self.role.transact(&self.transaction(batch), time_limit).await;
         self.batches += 1;
         let applied = answer.succeeded || answer.value() == Some(&self.holder.serial(self.batches));
-        if applied { Ok(()) } else { Err(Deposed) }
+        if !applied {
+            return Err(Deposed);
+        }
+        self.confirmed.store(self.batches, Ordering::Relaxed);
+        Ok(())
     }
 
     fn transaction(&self, batch: &Batch) -> Transaction {
@@ -310,7 +379,7 @@ impl Committer {
             None => Operation::delete(&role.data_key(key)),
         });
         Transaction {
-            condition: Condition::value_is(&role.serial_key, &self.holder.serial(self.batches)),
+            conditions: vec![Condition::value_is(&role.serial_key, &self.holder.serial(self.batches))],
             then: changes
                 .chain([Operation::put(&role.serial_key, &self.holder.serial(self.batches + 1))])
                 .collect(),
@@ -320,7 +389,7 @@ impl Committer {
 
     pub async fn resign(&self) {
         let resignation = Transaction {
-            condition: Condition::value_is(&self.role.holder_key, &self.holder.0),
+            conditions: vec![Condition::value_is(&self.role.holder_key, &self.holder.0)],
             then: self.role.install(&Holder(self.holder.term().to_be_bytes().to_vec())),
             otherwise: Vec::new(),
         };

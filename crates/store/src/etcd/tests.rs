@@ -116,7 +116,7 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
     assert_eq!(successor.term(), 2);
     let woken = role.become_leader(holder.clone(), Moment::now());
     assert_eq!(woken.valid().await, Err(Deposed));
-    assert_eq!(Committer { role, holder, batches: 0 }.commit(&put("key", "late")).await, Err(Deposed));
+    assert_eq!(Committer::new(&role, &holder).commit(&put("key", "late")).await, Err(Deposed));
     assert_eq!(standby.get(b"key").await, None);
 
     drop(successor);
@@ -151,7 +151,7 @@ async fn a_duplicate_batch_is_recognised_and_never_applies_late() {
     let role = etcd.raw_role("meta");
     let holder = Holder::new(1, CandidateId(1), "");
     assert!(timed("claim", role.acquire_term(&holder, 0)).await);
-    let mut committer = Committer { role: role.clone(), holder, batches: 0 };
+    let mut committer = Committer::new(&role, &holder);
 
     let unanswered = committer.transaction(&put("key", "a"));
     role.transact(&unanswered, TIMEOUT).await;
