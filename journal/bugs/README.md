@@ -229,7 +229,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |
-| [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang |
+| [During an upgrade, meta waited 5 s for storage servers that were up](meta-waited-for-servers-of-the-previous-release.md) | hang or crash |
+| [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang or crash |
 | [`mmap` and `pwrite` of one file in two threads deadlock](mmap-and-pwrite-deadlock.md) | hang or crash |
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |

@@ -1,6 +1,6 @@
 # After a power cut, meta waited for servers and drives that were lost long before
 
-**Status:** fixed. **Kind:** hang. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** hang or crash. **Area:** metadata and backups.
 
 **How it showed.** A cluster had a failed drive, whose chains had been rebuilt. One server died in a power cut. Every call on the volume then waited
 for `catena trust`, although only that server's chains had reason to.

@@ -146,6 +146,10 @@ impl ChunkClient {
                         call.finish();
                     }
                     Ok(None) => calls.push((address, call)),
+                    // The previous release records no positions, though its drives may have some from before a rollback.
+                    Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
+                        answers.push((address, Positions { terms: Vec::new(), is_complete: false }));
+                    }
                     _ => {}
                 }
             }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::{ChunkClient, Deadline};
 use catena_types::*;
+use catena_wire::encoding::DecodeError;
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 use catena_wire::{Credentials, Endpoint, Handler, Lane, LaneHandler, Listener, Peer, Server};
@@ -194,12 +195,13 @@ impl LaneHandler for Node {
                 let page = chunks.into_iter().filter(|&id| Some(id) > after).take(limit as usize).collect();
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
+            // As the previous release does.
+            Request::Positions(_) => Err(DecodeError::Unsupported(String::new()).into()),
             Request::Peer
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
             | Request::RecordPosition { .. }
-            | Request::Positions(_)
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {

@@ -3,6 +3,7 @@
 mod cluster;
 mod placement;
 mod reads;
+mod witnesses;
 mod writes;
 
 use std::time::Duration;
