@@ -525,6 +525,83 @@ def test_a_new_size_zeroes_none_of_another_hosts_bytes_in_a_page_that_is_being_r
         expect(found == b"c" + b"b" * (PAGE - 1), f"the file has {found.count(0)} zeros")
 
 
+def expect_no_passing_zeros(lab, zero):
+    """Host 1 numbers its writes, and host 0 loads them while `zero` is called again and again."""
+    here, there, done = lab.path(0, "file"), lab.path(1, "file"), lab.scratch / "done"
+
+    def write():
+        descriptor, number = os.open(there, os.O_WRONLY), 0
+        while not done.exists():
+            os.pwrite(descriptor, struct.pack("Q", number := number + 1), 64)
+
+    def watch():
+        mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, writable=False)
+        cell, latest, zeroed = ctypes.c_uint64.from_address(mapping.address + 64), 0, 0
+        while not done.exists():
+            for _ in range(1000):
+                if not (found := cell.value):
+                    zeroed = latest
+                elif found == zeroed:
+                    return found
+                else:
+                    latest = found
+
+    writer, watcher = in_process(write), in_process(watch)
+    ends_at = time.monotonic() + 20
+    for _ in range(150):
+        if not watcher.has_ended() and time.monotonic() < ends_at:
+            zero()
+    done.touch()
+    writer.result()
+    expect(watcher.result() is None, f"loads give write {watcher.result()}, zeros, and that write again")
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+@pytest.mark.parametrize("call", ["punch", "truncate"])
+def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate(lab, call, is_hidden):
+    lab.up(hidden_callers=is_hidden)
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    if call == "punch":
+        descriptor, hole = os.open(lab.path(0, "file"), os.O_WRONLY), (ctypes.c_long(8), ctypes.c_long(99))
+        expect_no_passing_zeros(lab, lambda: checked(libc.fallocate(descriptor, PUNCH_AND_KEEP_SIZE, *hole)))
+    else:
+        expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(0, "file"), 8))
+
+
+def expect_no_passing_zeros_beside(lab, call, is_starved=False):
+    """Host 2 shortens the file, and host 0 learns that through `call`."""
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
+    look = {
+        "fstat": lambda: os.fstat(descriptor),
+        "stat": lambda: os.stat(lab.path(0, "file")),
+        "chmod": lambda: os.fchmod(descriptor, 0o644),
+    }[call]
+
+    def keep_looking():
+        while True:
+            look()
+
+    looking = in_process(keep_looking)
+    if is_starved:
+        for process in (looking, lab.spawn("sh", "-c", "while :; do :; done")):
+            os.sched_setaffinity(process.pid, {max(os.sched_getaffinity(0))})
+        os.setpriority(os.PRIO_PROCESS, looking.pid, 19)
+    expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
+
+
+@pytest.mark.parametrize("call", ["fstat", "stat", "chmod"])
+def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
+    lab.up(mounts=3)
+    expect_no_passing_zeros_beside(lab, call)
+
+
+@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
+def test_a_mapping_keeps_what_another_host_writes_while_a_hidden_stat_waits_for_a_core(lab):
+    lab.up(mounts=3, hidden_callers=True)
+    expect_no_passing_zeros_beside(lab, "fstat", is_starved=True)
+
+
 def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):
     lab.up()
     names, synced, done = [f"file-{number}" for number in range(8)], [], lab.scratch / "done"

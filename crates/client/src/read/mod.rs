@@ -11,6 +11,7 @@
 
 mod growing;
 pub(crate) mod invalidator;
+pub(crate) mod keeper;
 pub(crate) mod pages;
 
 use std::ops::Range;

@@ -19,8 +19,8 @@
 //! until a drop in the background has finished.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
 use std::thread::ThreadId;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ use catena_types::{InodeId, Moment};
 use catena_wire::meta::{LeaseMode, Timestamp, Unsynced, Want};
 use rustix::io::Errno;
 
+use super::keeper::Keepers;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
@@ -46,11 +47,9 @@ const PAUSE: Duration = Duration::from_millis(2);
 const MAX_DROP_TIME: Duration = Duration::from_secs(60);
 /// The kernel writes no page back while it waits for a truncate, and the truncate waits for the lease to go back. So a
 /// drop that has met a modified page cannot finish first.
-const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
+pub(super) const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
 /// The same while the truncate [keeps the lease](Pages::kept_by). It is time enough for a dead follower to expire.
 const MAX_DROP_TIME_IF_KEPT: Duration = Duration::from_secs(15);
-/// How long ownership waits for the kernel to finish a punch. The caller may get no core.
-const MAX_WAIT_FOR_PUNCH: Duration = Duration::from_secs(1);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
 /// A run of page reads has ended once none has come for this long.
@@ -89,8 +88,7 @@ pub(crate) struct Pages {
     truncates: u32,
     /// The thread of a truncate that does not need the lease to go back. Recalls wait for the drop, and so for the truncate.
     pub kept_by: Option<ThreadId>,
-    /// Each lasts until the kernel has [zeroed a punch's range](Client::fallocate_for_kernel) in its pages.
-    pub punches: Vec<Weak<()>>,
+    pub keepers: Keepers,
 }
 
 impl Pages {
@@ -308,6 +306,7 @@ impl State {
         if self.is_immutable {
             Want::Read
         } else if self.writable_opens > 0
+            && !self.pages.keepers.is_any()
             && age < RECENTLY_MODIFIED_SECONDS
             && Moment::now() >= self.pages.unowned_until
         {
@@ -392,8 +391,14 @@ impl Core {
                 Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
             } else if state.is_mode_ending() {
                 inode.wait_while(state, State::is_mode_ending)?;
+            } else if !state.allows(want) && state.pages.keepers.coming > 0 {
+                inode.wait_while(state, |state| state.pages.keepers.coming > 0)?;
             } else if !state.allows(want) {
-                match self.ask_for_lease(inode, state, want, Unsynced::Nothing) {
+                state.pages.keepers.asking_reads += 1;
+                let outcome = self.ask_for_lease(inode, state, want, Unsynced::Nothing);
+                state.pages.keepers.asking_reads -= 1;
+                inode.changed.notify_all();
+                match outcome {
                     // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
                     Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {
                         state.pages.unowned_until = Moment::now() + OWNERSHIP_RETRY_PAUSE
@@ -431,8 +436,7 @@ impl Core {
         give_up_mode: impl FnOnce(&mut Guard<'_>) -> Result<T>,
     ) -> Result<T> {
         state.pages.leavers += 1;
-        let outcome = await_punches(state)
-            .and_then(|()| end_page_reads(state))
+        let outcome = end_page_reads(state)
             .and_then(|()| self.drop_pages_in_time(inode, state))
             .and_then(|()| self.apply_write_backs(inode, state))
             .and_then(|()| give_up_mode(state));
@@ -474,23 +478,6 @@ fn is_for_lack_of_room(error: &Error) -> bool {
     error.is_errno(Errno::NOSPC) || error.is_errno(Errno::DQUOT)
 }
 
-/// Page reads go on meanwhile, since the kernel waits for a page that it has to zero.
-fn await_punches(state: &mut Guard<'_>) -> Result<()> {
-    let mut began = Moment::now();
-    while let Some(owner) = &state.owner
-        && state.pages.punches.iter().any(|punch| punch.strong_count() > 0)
-        && Moment::now() < began + MAX_WAIT_FOR_PUNCH
-    {
-        // Neither of these waits for the lease to go back.
-        if owner.is_committing || state.pages.readers > 0 {
-            began = Moment::now();
-        }
-        interrupt::check()?;
-        Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
-    }
-    Ok(())
-}
-
 /// Lets a stream of page reads go on for a turn, so that a program that uses a mapping makes progress however often
 /// other hosts write.
 fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
@@ -498,7 +485,8 @@ fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
     state.pages.closes_at.get_or_insert(began + TURN);
     let is_in_use = |pages: &Pages| {
         let now = Moment::now();
-        let is_awaited = now < pages.readers_awaited_until.max(began + 2 * TURN);
+        // A page read can wait for the answer to a truncate.
+        let is_awaited = now < pages.readers_awaited_until.max(began + 2 * TURN) && pages.keepers.coming == 0;
         pages.may_exist && (now < pages.last_read + PAUSE || pages.readers > 0 && is_awaited)
     };
     while is_in_use(&state.pages) {

@@ -15,7 +15,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, piece_of};
-use crate::{Client, Error, Handle, Result, interrupt};
+use crate::{Client, Error, Handle, LeaseKeeper, Result, interrupt};
 
 /// How long the space of a removed file may take to begin to show as free.
 const SPACE_RETURNS_WITHIN: Duration = Duration::from_secs(4);
@@ -27,18 +27,17 @@ impl Client {
     /// As `fallocate(2)`. The space is set aside in the volume's quota, but not on the drives: every write goes to
     /// fresh space.
     pub fn fallocate(&self, handle: Handle, offset: u64, length: u64, mode: i32) -> Result<()> {
-        self.fallocate_for_kernel(handle, offset, length, mode, &Arc::new(()))
+        self.fallocate_and_keep(handle, offset, length, mode, None)
     }
 
-    /// The kernel zeroes the range in its pages once it has the answer, whatever they hold by then. So no other host may
-    /// write until `unfinished` is dropped, or has [been waited for too long](crate::read::pages).
-    pub fn fallocate_for_kernel(
+    /// As [`Self::fallocate`]. The `keeper` keeps the lease under which the range is zeroed.
+    pub fn fallocate_and_keep(
         &self,
         handle: Handle,
         offset: u64,
         length: u64,
         mode: i32,
-        unfinished: &Arc<()>,
+        keeper: Option<&mut LeaseKeeper>,
     ) -> Result<()> {
         const KEEP_SIZE: FallocateFlags = FallocateFlags::KEEP_SIZE;
         let mode = FallocateFlags::from_bits_retain(mode as u32);
@@ -67,7 +66,7 @@ impl Client {
                 let has_grown = !mode.contains(KEEP_SIZE);
                 let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
                 self.core
-                    .zero_range(file, range, is_punch, unfinished)
+                    .zero_range(file, range, is_punch, keeper)
                     .map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
@@ -134,26 +133,27 @@ impl Core {
         file: &OpenFile,
         range: Range<u64>,
         is_punch: bool,
-        unfinished: &Arc<()>,
+        mut keeper: Option<&mut LeaseKeeper>,
     ) -> Result<()> {
         let inode = &file.inode;
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
         loop {
-            state.pages.punches.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(unfinished));
-            inode.wait_while(&mut state, |state| state.pages.are_leaving())?;
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
             if let Some(missing) = state.missing_quota_to_punch(&range) {
                 quota::ask(inode, &mut state, missing)?;
-            } else if !state.pages.are_leaving() {
-                state.pages.punches.push(Arc::downgrade(unfinished));
+            } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
+                inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;
+            } else {
+                keeper.iter_mut().for_each(|keeper| keeper.begin(&mut state));
                 let zero = |state: &mut Guard<'_>| self.zero_drained_range(inode, state, &range, is_punch);
                 if let Some(outcome) = self.with_drained(inode, &mut state, zero)? {
                     break outcome?;
                 }
+                keeper.iter_mut().for_each(|keeper| keeper.end(&mut state));
             }
         }
         // The hole may be in a copy of a chunk: one that is frozen, that a write took across the end of the file, or that
@@ -165,7 +165,11 @@ impl Core {
         if state.owner.as_ref().is_some_and(|owner| !owner.emptied.is_empty()) {
             // Meta unbinds them when the ownership ends. That drops the file's pages, which the caller's kernel has locked.
             let (core, inode) = (self.clone(), inode.clone());
-            self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
+            self.recalls.run(move || {
+                let state = &mut inode.state.lock();
+                inode.await_keepers(state);
+                let _ = core.step_down(&inode, state);
+            });
         }
         Ok(())
     }

@@ -153,6 +153,9 @@ impl Client {
         let write_back = WriteBack { file: file.clone(), range: range.clone(), merge, _credit };
         state.write_backs.queue.push_back(Arc::new(write_back));
         core.inodes.watch(inode, state);
+        if state.pages.keepers.is_any() {
+            inode.changed.notify_all();
+        }
         if !state.covers_pages() || !inode.session.is_valid() {
             state.write_backs.uncover();
         }

@@ -36,7 +36,7 @@ pub(crate) struct Owner {
     pub(super) changes: u64,
     pub(super) durable_changes: u64,
     /// A thread is preparing or making a commit or a [merge](super::merge).
-    pub(crate) is_committing: bool,
+    pub(super) is_committing: bool,
     /// New writes wait, so that the sends in progress can finish.
     pub(super) is_draining: bool,
     pub has_failed: bool,

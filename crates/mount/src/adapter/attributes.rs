@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, SetIdRule, XattrMode};
+use catena_client::{
+    AttributeChanges, Attributes, Handle, InodeId, LeaseKeeper, NewTime, SetIdRule, XattrMode,
+};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno, encode};
@@ -64,7 +66,13 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 }
 
 impl Adapter {
-    pub(super) fn setattr(&self, node: u64, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
+    pub(super) fn setattr(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: SetattrIn,
+        keeper: &mut Option<LeaseKeeper>,
+    ) -> Result<Vec<u8>> {
         let has = |bit| request.valid & bit != 0;
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
             (_, true) => Ok(Some(NewTime::Now)),
@@ -92,10 +100,14 @@ impl Adapter {
             self.client.while_truncating(InodeId(header.node), || {
                 let changes =
                     if handle.is_some() { self.check_truncate(node, header, changes)? } else { changes };
-                self.client.setattr(InodeId(header.node), handle, changes).errno()
+                let mut attributes = self.client.setattr(InodeId(header.node), handle, changes).errno()?;
+                *keeper = self.keep_last_page(&mut attributes, true);
+                Ok(attributes)
             })?
         } else {
-            self.change_if_permitted(node, header, changes)?
+            let mut attributes = self.change_if_permitted(node, header, changes)?;
+            *keeper = self.keep_last_page(&mut attributes, false);
+            attributes
         };
         self.kept_pages.note_truncate(attributes.inode, attributes.size);
         self.nodes.replace_owners(node, &attributes);

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_client::{
-    AppendPart, Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
+    AppendPart, Handle, InodeId, KernelOffset, LeaseKeeper, OpenOptions, ReadKind, WriteKind, WriteOptions,
+    ZeroCopyBuffer,
 };
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::growth::follows;
+use super::zeroing::is_inside_a_page;
 use super::{AMBIGUOUS, Adapter, Answer, ToErrno, is_write_back};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -448,38 +450,25 @@ impl Adapter {
         node: u64,
         header: InHeader,
         request: FallocateIn,
-        reply: impl FnOnce(),
-    ) -> Result<()> {
-        let unfinished = Arc::new(());
-        self.files.resize(node, || self.allocate(node, header, request, &unfinished).map(|()| reply()))?;
-        if request.mode & !libc::FALLOC_FL_KEEP_SIZE != 0 && self.files.size_if_paged(node).is_some() {
-            self.growth.await_end_of_call(node, header.unique);
-        }
-        Ok(())
-    }
-
-    fn allocate(
-        &self,
-        node: u64,
-        header: InHeader,
-        request: FallocateIn,
-        unfinished: &Arc<()>,
-    ) -> Result<()> {
+    ) -> Result<Option<LeaseKeeper>> {
         let handle = Handle(request.handle);
         if header.uid != 0 {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
         let FallocateIn { offset, length, mode, .. } = request;
-        let allocate = || self.client.fallocate_for_kernel(handle, offset, length, mode, unfinished).errno();
+        let allocate = |keeper| self.client.fallocate_and_keep(handle, offset, length, mode, keeper).errno();
+        let mut keeper = None;
         if request.mode & !libc::FALLOC_FL_KEEP_SIZE == 0 {
-            allocate()?;
+            allocate(None)?;
         } else {
-            self.files.note_inode_lock(node, header.unique);
-            let zeroed = offset..offset.saturating_add(length);
+            let zeroed = request.offset..request.offset.saturating_add(request.length);
+            if is_inside_a_page(zeroed.start) || is_inside_a_page(zeroed.end) {
+                keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
+            }
             self.files.change_bytes(InodeId(header.node), node, zeroed.clone(), || {
                 // The range can have more pages than are dropped in the time that a write is given.
                 self.files.drop_pages(InodeId(header.node));
-                allocate()
+                allocate(keeper.as_mut())
             })?;
             // The kernel is about to zero parts of pages by itself, which their baselines would not show.
             self.files.drop_pages(InodeId(header.node));
@@ -488,7 +477,7 @@ impl Adapter {
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.files.grow(InodeId(header.node), node, request.offset.saturating_add(request.length));
         }
-        Ok(())
+        Ok(keeper)
     }
 
     /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.

@@ -23,9 +23,6 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// lock, and be waiting for the host that waits for the raise.
 const MAX_WAIT_FOR_CALL: Duration = Duration::from_millis(10);
 const MAX_WAIT_FOR_LOCK: Duration = Duration::from_secs(1);
-/// How long the end of a call is waited for, and how long it is assumed to take if the mount cannot take the lock.
-const MAX_WAIT_FOR_END: Duration = Duration::from_secs(3);
-const USUAL_TIME_TO_END: Duration = Duration::from_millis(100);
 
 /// Follows the sizes of open files, until it is dropped.
 pub struct Growth {
@@ -141,18 +138,7 @@ impl Growth {
         }
     }
 
-    /// Waits until the kernel has acted on the answer to `request`, whose caller has the inode lock until then.
-    pub fn await_end_of_call(&self, node: u64, request: u64) {
-        let (began, may_go_on) = (Instant::now(), || !self.files.has_passed_inode_lock(node, request));
-        let may_wait = |waited| waited < MAX_WAIT_FOR_END && may_go_on() && !self.is_quiescing.load(Relaxed);
-        if self.inode_locks.take(node, may_wait).is_none() {
-            while may_go_on() && began.elapsed() < USUAL_TIME_TO_END {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        }
-    }
-
-    fn take_lock(&self, node: u64) -> Option<InodeLock> {
+    pub fn take_lock(&self, node: u64) -> Option<InodeLock> {
         let may_wait = |waited| {
             let limit = if self.files.is_resizing(node) { MAX_WAIT_FOR_CALL } else { MAX_WAIT_FOR_LOCK };
             waited < limit && !self.is_quiescing.load(Relaxed)
@@ -168,6 +154,12 @@ impl Growth {
             self.is_call_unfinished(inode, node, |part| part.answered_at.elapsed() >= MAX_WAIT_FOR_LOCK);
         }
         lock
+    }
+
+    /// `None` also during a handover, which would leave the mount's own requests waiting.
+    pub fn remembered_size(&self, inode: InodeId, node: u64) -> Option<u64> {
+        let mount_point = self.inode_locks.mount_point.get().filter(|_| !self.is_quiescing.load(Relaxed))?;
+        remembered_size(mount_point, node, inode.0)
     }
 
     /// See [`Files::is_call_unfinished`].

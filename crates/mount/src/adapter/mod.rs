@@ -21,13 +21,14 @@ mod snapshots;
 mod splices;
 mod truncate;
 mod write_backs;
+mod zeroing;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Handle, InodeId, ZeroCopyBuffer};
+use catena_client::{Client, Handle, InodeId, LeaseKeeper, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -41,7 +42,8 @@ use self::snapshots::Permits;
 use self::splices::Splices;
 use crate::calls::Call;
 use crate::fuse::abi::{
-    BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, Rename2In, TransferIn, WRITE_CACHE, WriteOut, opcode,
+    BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, InHeader, Rename2In, TransferIn, WRITE_CACHE,
+    WriteOut, opcode,
 };
 use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals};
 use crate::kernel::approvals::Approvals;
@@ -75,6 +77,8 @@ pub struct Adapter {
     inspections: Inspections,
     /// Bounds the threads that wait for the kernel's locks on directories.
     directory_waits: Inspections,
+    /// Bounds the threads that wait for the kernel to zero part of a page.
+    zeroing_waits: Inspections,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
@@ -141,6 +145,7 @@ impl Adapter {
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
+            zeroing_waits: Inspections::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             pinned_pages: Arc::default(),
@@ -181,9 +186,16 @@ impl Adapter {
         request.header.node = self.nodes.inode(node).0;
         self.check_permissions(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {
-            let header = request.header;
-            let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
+            let (header, mut keeper) = (request.header, None);
+            let serve = || {
+                let answer = match header.opcode {
+                    opcode::SETATTR => self.setattr(node, header, request.arguments.take()?, &mut keeper),
+                    _ => self.answer_small(node, request),
+                };
+                answer.map(|answer| reply_early(&answer))
+            };
             let outcome = self.files.resize(file, || self.files.force_update(file, header, serve));
+            self.keep_until_zeroed(node, header, keeper);
             if self.files.take_overtaken_update(file) {
                 self.growth.catch_up(self.nodes.inode(file));
             }
@@ -219,7 +231,9 @@ impl Adapter {
                 return self.files.resize(copy.target_node, serve).map(|()| None);
             }
             opcode::FALLOCATE => {
-                return self.fallocate(node, header, arguments.take()?, || reply_early(&[])).map(|()| None);
+                let serve = || self.fallocate(node, header, arguments.take()?).inspect(|_| reply_early(&[]));
+                self.keep_until_zeroed(node, header, self.files.resize(node, serve)?);
+                return Ok(None);
             }
             opcode::FSYNC => {
                 let handle = *call.synced.insert(Handle(arguments.take()?));
@@ -229,7 +243,19 @@ impl Adapter {
                     outcome => Answer::Small(encode(outcome?)),
                 }
             }
-            opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
+            opcode::LOOKUP | opcode::GETATTR => {
+                let mut keeper = None;
+                let answer = match header.opcode {
+                    opcode::LOOKUP => self.lookup(header, node, arguments.name()?, &mut keeper)?,
+                    _ => self.getattr(node, header, &mut keeper)?,
+                };
+                if keeper.is_some() {
+                    reply_early(&answer);
+                    self.keep_until_zeroed(node, header, keeper);
+                    return Ok(None);
+                }
+                Answer::Small(answer)
+            }
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
@@ -272,6 +298,36 @@ impl Adapter {
         self.leftovers.release_handles(inode);
     }
 
+    fn getattr(&self, node: u64, header: InHeader, keeper: &mut Option<LeaseKeeper>) -> Result<Vec<u8>> {
+        let (client, inode) = (&self.client, InodeId(header.node));
+        let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
+        self.check_parent(node, header)?;
+        if let Some(work) = self.ruling_out_renames(node) {
+            self.directory_waits.run_for(header.uid, || {
+                work();
+                Some(())
+            });
+        }
+        let fetch = || {
+            let mut found = client.getattr(inode).errno()?;
+            *keeper = self.keep_last_page(&mut found, false);
+            Ok(found)
+        };
+        let found = self.files.getattr(node, header.pid, fetch)?;
+        // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
+        client.await_current_pages(inode).errno()?;
+        let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
+        self.nodes.note_owners(node, &found);
+        self.apply_new_mode(node, header, &found);
+        self.check_getattr(node, header, &found)?;
+        self.last_directories.note_getattr(header.pid, node, &found, parent);
+        Ok(if client.is_immutable(inode) {
+            immutable::attr_reply(found)
+        } else {
+            attributes::attr_reply(found)
+        })
+    }
+
     /// For requests whose answer is always a few bytes.
     fn answer_small(&self, node: u64, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
@@ -287,30 +343,6 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
-            opcode::GETATTR => {
-                let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
-                self.check_parent(node, header)?;
-                if let Some(work) = self.ruling_out_renames(node) {
-                    self.directory_waits.run_for(header.uid, || {
-                        work();
-                        Some(())
-                    });
-                }
-                let found = self.files.getattr(node, header.pid, || client.getattr(inode).errno())?;
-                // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
-                client.await_current_pages(inode).errno()?;
-                let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
-                self.nodes.note_owners(node, &found);
-                self.apply_new_mode(node, header, &found);
-                self.check_getattr(node, header, &found)?;
-                self.last_directories.note_getattr(header.pid, node, &found, parent);
-                Ok(if client.is_immutable(inode) {
-                    immutable::attr_reply(found)
-                } else {
-                    attributes::attr_reply(found)
-                })
-            }
-            opcode::SETATTR => self.setattr(node, header, arguments.take()?),
             opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
+use catena_client::{Attributes, Creator, Handle, InodeId, Kind, LeaseKeeper, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
@@ -40,7 +40,13 @@ impl Adapter {
         })
     }
 
-    pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn lookup(
+        &self,
+        header: InHeader,
+        parent: u64,
+        name: &[u8],
+        keeper: &mut Option<LeaseKeeper>,
+    ) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
             return Ok(reply);
@@ -50,7 +56,10 @@ impl Adapter {
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
-            found.inspect(|found| self.note_symlink(header.pid, found))
+            let mut found = found?;
+            self.note_symlink(header.pid, &found);
+            *keeper = self.keep_last_page(&mut found, false);
+            Ok(found)
         });
         match reply {
             Err(Errno::NOENT) if self.client.is_immutable(InodeId(header.node)) => {

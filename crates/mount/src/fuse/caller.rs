@@ -23,6 +23,8 @@ use super::thread_state::{ProcessorUse, ThreadState};
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
 /// running thread's count can lag by a tick of 10 ms.
 const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
+/// The file's pages have just been dropped, so the kernel has few to remove.
+const MAX_RUN_TIME_TO_ZERO: Duration = Duration::from_millis(2);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -124,6 +126,26 @@ pub fn await_progress(thread: u32) {
     let Some(first) = run_time(thread) else { return };
     let mut pause = AMPLE;
     while is_runnable(thread) && run_time(thread).is_some_and(|time| time <= first + AMPLE) {
+        std::thread::sleep(pause);
+        pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
+    }
+}
+
+/// As [`await_progress`], for an answer that has the thread zero part of a page, for which it may have to wait.
+pub fn await_zeroing(thread: u32, may_wait: impl Fn() -> bool) {
+    let Some(first) = run_time(thread) else { return };
+    let awaits_page = || {
+        // The function is "0" if the thread has just woken, and the call is -1 in a page fault.
+        read(thread, "wchan").is_ok_and(|it| it == "0" || it.contains("folio") || it.contains("page"))
+            && read(thread, "syscall").is_ok_and(|call| !call.starts_with('-'))
+    };
+    let is_at_work = || match ThreadState::of(&directory(thread)) {
+        ThreadState::Runnable => true,
+        ThreadState::Blocked => awaits_page() && may_wait(),
+        ThreadState::Asleep => false,
+    };
+    let mut pause = MIN_POLL_INTERVAL;
+    while is_at_work() && run_time(thread).is_some_and(|time| time <= first + MAX_RUN_TIME_TO_ZERO) {
         std::thread::sleep(pause);
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }

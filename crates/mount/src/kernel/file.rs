@@ -72,7 +72,7 @@ pub struct KernelFile {
     pub may_undo_raise: bool,
     #[serde(skip)]
     pub forced_at: Option<Instant>,
-    /// The highest number of a write or a punch, whose caller had the inode lock.
+    /// The highest number of a write, whose caller had the inode lock.
     #[serde(skip)]
     pub latest_write: u64,
     /// The size was raised while a forced update was in progress, whose reply may lower it again.

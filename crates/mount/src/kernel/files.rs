@@ -180,18 +180,6 @@ impl Files {
         })
     }
 
-    /// For a request other than a write whose caller has the inode lock.
-    pub fn note_inode_lock(&self, node: u64, request: u64) {
-        let note = |file: &mut KernelFile| file.latest_write = request.max(file.latest_write);
-        self.table.lock().entry(node).and_modify(|file| file.narrow(note));
-    }
-
-    /// Whether a call that came after `request` is known to have got the inode lock.
-    pub fn has_passed_inode_lock(&self, node: u64, request: u64) -> bool {
-        self.get(node)
-            .is_none_or(|it| it.latest_write.max(it.forcing_request) > request || it.is_being_forced())
-    }
-
     pub fn may_be_awaited_append(&self, node: u64, offset: u64) -> bool {
         self.table.lock().get(&node).is_none_or(|file| file.state().sizes.may_be_awaited_append(offset))
     }
@@ -371,6 +359,10 @@ impl Files {
 
     pub fn may_be_shorter_than(&self, node: u64, size: u64) -> bool {
         self.table.lock().get(&node).is_some_and(|file| file.state().min_size < size)
+    }
+
+    pub fn was_told_more_than(&self, node: u64, size: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| size < file.state().latest)
     }
 
     pub fn may_be_longer_than(&self, node: u64, size: u64) -> bool {

@@ -1,0 +1,146 @@
+//! Keeps a file's lease until the kernel has acted on the answer to a punch, or on one with a smaller size.
+//!
+//! The kernel then zeroes part of a page by itself, and first waits for a read of that page. If the lease had gone back,
+//! that read could bring another host's later write, which the kernel would zero.
+//!
+//! Only recalls wait. This host's own writes and truncates cannot begin until the kernel has finished a punch or a truncate.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catena_types::{InodeId, Moment};
+use catena_wire::meta::{Unsynced, Want};
+
+use super::pages::MAX_DROP_TIME_IN_TRUNCATE;
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::{Client, Result, interrupt};
+
+/// The caller may get no core, or its page may be waiting for a chain.
+const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
+
+/// The keepers of one file's lease.
+#[derive(Default)]
+pub(crate) struct Keepers {
+    count: u32,
+    /// The threads that wait for them. No keeper begins meanwhile.
+    waiters: u32,
+    /// The calls that are getting a lease to keep. No page read asks meta meanwhile: its request could be answered
+    /// only after the kept lease has gone back.
+    pub coming: u32,
+    /// The page reads that are asking meta.
+    pub asking_reads: u32,
+}
+
+/// Once it has begun, holds up recalls until it is dropped. Page reads go on meanwhile, and ask meta nothing.
+pub struct LeaseKeeper {
+    inode: Arc<Inode>,
+    /// The lease generation in which it began.
+    kept: Option<u64>,
+}
+
+impl Keepers {
+    pub fn is_any(&self) -> bool {
+        self.count > 0
+    }
+}
+
+impl State {
+    pub fn is_too_late_to_keep_lease(&self) -> bool {
+        self.pages.keepers.waiters > 0 || self.pages.are_leaving()
+    }
+}
+
+impl Inode {
+    /// Call just before the lease is given up for another host's sake.
+    pub fn await_keepers(&self, state: &mut Guard<'_>) {
+        // The kernel may be waiting for a write-back, which needs a cached lease to go back.
+        let is_kept = |state: &mut State| {
+            state.pages.keepers.is_any() && (state.owner.is_some() || state.write_backs.is_empty())
+        };
+        state.pages.keepers.waiters += 1;
+        self.changed.wait_while_until(state, is_kept, Instant::now() + MAX_RECALL_DELAY);
+        state.pages.keepers.waiters -= 1;
+        self.changed.notify_all();
+    }
+}
+
+impl Client {
+    /// The keeper has yet to begin.
+    pub fn lease_keeper(&self, inode: InodeId) -> Result<LeaseKeeper> {
+        Ok(LeaseKeeper { inode: self.core.inode(inode)?, kept: None })
+    }
+
+    /// Gets a lease for pages and keeps it. Returns the size under that lease, past which the kernel may zero.
+    ///
+    /// Gives up rather than wait for a drop that a truncate holds up.
+    pub fn keep_lease_for_size(&self, keeper: &mut LeaseKeeper) -> Result<Option<u64>> {
+        let inode = keeper.inode.clone();
+        let state = &mut inode.state.lock();
+        state.pages.keepers.coming += 1;
+        let size =
+            self.core.lease_to_keep(&inode, state).map(|is_had| is_had.then_some(state.attributes.size));
+        state.pages.keepers.coming -= 1;
+        if let Ok(Some(_)) = size {
+            keeper.begin(state);
+        }
+        inode.changed.notify_all();
+        size
+    }
+}
+
+impl Core {
+    fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
+        let mut waited = Duration::ZERO;
+        while !state.owns_only_for_stores() && waited < MAX_DROP_TIME_IN_TRUNCATE {
+            if state.is_drop_held_up_by_truncate() {
+                let began = Moment::now();
+                inode.changed.wait_for(state, Duration::from_millis(1));
+                waited += Moment::now() - began;
+            } else if state.is_too_late_to_keep_lease()
+                || state.is_mode_ending()
+                || state.pages.keepers.asking_reads > 0
+            {
+                inode.session.check_alive()?;
+                interrupt::wait(&inode.changed, state)?;
+            } else if state.allows(Want::Cache) {
+                return Ok(true);
+            } else {
+                // The call may wait for the recall of a lease that another thread gets meanwhile.
+                state.pages.kept_by.take_if(|thread| *thread == std::thread::current().id());
+                self.ask_for_lease(inode, state, Want::Cache, Unsynced::Nothing)?;
+                // A leader of protocol version 7 may grant nothing better.
+                if state.is_shared() {
+                    break;
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl LeaseKeeper {
+    pub fn inode(&self) -> InodeId {
+        self.inode.id
+    }
+
+    pub(crate) fn begin(&mut self, state: &mut State) {
+        state.pages.keepers.count += u32::from(self.kept.replace(state.lease_generation).is_none());
+    }
+
+    pub(crate) fn end(&mut self, state: &mut State) {
+        let Some(lease_generation) = self.kept.take() else { return };
+        state.pages.keepers.count -= 1;
+        if state.lease_generation != lease_generation {
+            // A page that was read under the next lease may have been zeroed.
+            state.drop_pages(false);
+        }
+        self.inode.changed.notify_all();
+    }
+}
+
+impl Drop for LeaseKeeper {
+    fn drop(&mut self) {
+        self.end(&mut self.inode.clone().state.lock());
+    }
+}

@@ -1,0 +1,25 @@
+# The kernel zeroed another host's later write in a mapped page
+
+**Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
+
+**How it showed.** One host punched a hole, and another wrote there at once. A mapping on the first host showed that write, then zeros just as the punch returned, and then the write again.
+`catena-test races --faults crash,upgrade --seed 628793` found it. A truncate did the same, and so did a `stat` or a `chmod` that found the file shorter. A store to such a page could have written the zeros back.
+
+**Cause.** After those answers the kernel zeroes part of a page by itself (`truncate_pagecache_range` and `truncate_pagecache`), and first waits for a read of that page.
+The lease had gone back by then, so the read brought the other host's later write.
+
+**Fix.** Recalls now wait until the caller has finished, which `/proc` shows, or for a hidden caller the kernel's inode lock. Page reads go on under that lease.
+A punch keeps the ownership under which it was made. The other calls first get [a lease for pages](../leased-pages.md), and answer with the size under it, so the kernel zeroes only what lies past the true end.
+The read itself can be neither held back, since the kernel waits for it, nor failed, since that gives `SIGBUS`.
+
+**Cost.** After a punch that begins or ends inside a page, another host's call waits until the caller has had a core, for up to 5 s. The same goes for the other calls, if the file is open and has had pages on this host, and its new end is inside a page.
+Those calls then also wait for another host's writes to be published.
+
+**What remains.** The zeros can still show for a moment:
+
+- if the caller needs over 5 s, or a hidden one over 1 s. A hidden `stat` gets only 10 ms, since it holds no lock, as does any hidden call on a mount without root;
+- if the file's first page is read only after the answer, or if this host has modified pages of the file during a truncate;
+- if this host writes or stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
+
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the two tests after it, in `testing/regressions/test_mapped_stores.py`. The last is expected to fail, and may pass.
+`test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.
