@@ -141,6 +141,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
+| [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
 | [Punched bytes came back after a crash](punched-bytes-come-back.md) | wrong answer |

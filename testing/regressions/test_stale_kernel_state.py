@@ -1181,6 +1181,31 @@ def test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_si
     expect(found == b"new", f"a read after the truncate and the write gives {found}")
 
 
+def test_reading_reaches_another_hosts_write_while_a_later_one_of_this_host_waits_for_a_core(lab):
+    lab.up()
+    core = {max(os.sched_getaffinity(0))}
+    for number in range(3):
+        here, there = lab.paths(f"file-{number}")
+        ours, theirs = os.open(here, os.O_RDWR | os.O_CREAT), os.open(there, os.O_WRONLY)
+        os.pwrite(theirs, b"old", 0)
+        lab.signal(signal.SIGSTOP, "meta-0")
+        writing = in_thread(libc.pwrite, ours, b"ours", 4, 100).settle(0.1)
+        os.sched_setscheduler(writing.pid, os.SCHED_IDLE, os.sched_param(0))
+        busy = [lab.spawn("sh", "-c", "while :; do :; done") for _ in range(4)]
+        for call in (writing, *busy):
+            os.sched_setaffinity(call.pid, core)
+        lab.signal(signal.SIGCONT, "meta-0")
+        assert eventually(lambda theirs=theirs: os.fstat(theirs).st_size == 104, 20)
+        os.pwrite(theirs, b"new", 10)
+        found = read_asynchronously(ours, 10, 3)
+        for process in busy:
+            process.kill()
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(writing.pid, os.SCHED_OTHER, os.sched_param(0))
+        writing.result()
+        expect(found == b"new", f"a read after the other host's write gives {found}")
+
+
 @known_issue("sendfile-mixes-two-writes")
 def test_one_sendfile_gives_one_version_of_a_chunk(lab):
     lab.up()

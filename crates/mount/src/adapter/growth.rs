@@ -126,6 +126,7 @@ impl Growth {
         let Ok(found) = getattr() else { return };
         if is_current {
             self.files.void_smaller_sizes(inode, found.size, fetched_after);
+            self.files.check_min_sizes(inode, found.size, |node| self.remembered_size(inode, node));
         }
         for node in self.files.nodes_to_raise(inode, found.size) {
             let _raising = self.raising.read();

@@ -603,6 +603,18 @@ impl Files {
         nodes
     }
 
+    /// The kernel counts a write only when its caller next runs, which another host's write must not depend on. So this
+    /// lowers the bound of each node that has been written, and whose size is still below `size`.
+    pub fn check_min_sizes(&self, inode: InodeId, size: u64, remembered_size: impl Fn(u64) -> Option<u64>) {
+        for node in self.nodes.all(inode) {
+            if self.get(node).is_some_and(|file| file.written_at.is_some() && file.min_size >= size)
+                && let Some(remembered) = remembered_size(node).filter(|&it| it < size)
+            {
+                self.change(node, |file| file.min_size = file.min_size.min(remembered));
+            }
+        }
+    }
+
     /// For a node of any kind.
     pub fn forget(&self, node: u64, lookups: u64) {
         let mut files = self.table.lock();
