@@ -17,9 +17,10 @@ Those calls then also wait for another host's writes to be published.
 
 **What remains.** The zeros can still show for a moment:
 
+- if this host has modified pages of the file during its truncate. The kernel holds their write-backs until the answer and may then wait for them, so the truncate can wait for no drop and gets no lease for pages;
 - if the caller needs over 5 s, or a hidden one over 1 s. A hidden `stat` gets only 10 ms, since it holds no lock, as does any hidden call on a mount without root;
-- if the file's first page is read only after the answer, or if this host has modified pages of the file during a truncate;
+- if the file's first page is read only after the answer;
 - if this host writes or stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 
-**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the two tests after it, in `testing/regressions/test_mapped_stores.py`. The last is expected to fail, and may pass.
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the two tests after it, in `testing/regressions/test_mapped_stores.py`. The last has a modified page. It is expected to fail, and may pass.
 `test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.

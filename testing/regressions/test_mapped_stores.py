@@ -568,8 +568,9 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_trunca
         expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(0, "file"), 8))
 
 
-def expect_no_passing_zeros_beside(lab, call, is_starved=False):
-    """Host 2 shortens the file, and host 0 learns that through `call`."""
+@pytest.mark.parametrize("call", ["fstat", "stat", "chmod"])
+def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
+    lab.up(mounts=3)
     write_file(lab.path(0, "file"), bytes(PAGE))
     descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
     look = {
@@ -582,24 +583,21 @@ def expect_no_passing_zeros_beside(lab, call, is_starved=False):
         while True:
             look()
 
-    looking = in_process(keep_looking)
-    if is_starved:
-        for process in (looking, lab.spawn("sh", "-c", "while :; do :; done")):
-            os.sched_setaffinity(process.pid, {max(os.sched_getaffinity(0))})
-        os.setpriority(os.PRIO_PROCESS, looking.pid, 19)
+    in_process(keep_looking)
     expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
 
 
-@pytest.mark.parametrize("call", ["fstat", "stat", "chmod"])
-def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
-    lab.up(mounts=3)
-    expect_no_passing_zeros_beside(lab, call)
-
-
 @known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
-def test_a_mapping_keeps_what_another_host_writes_while_a_hidden_stat_waits_for_a_core(lab):
-    lab.up(mounts=3, hidden_callers=True)
-    expect_no_passing_zeros_beside(lab, "fstat", is_starved=True)
+def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    mapping = Mapping(opened(lab.path(0, "file")), PAGE)
+
+    def store_and_truncate():
+        mapping.store(0, os.urandom(1))
+        os.truncate(lab.path(0, "file"), 8)
+
+    expect_no_passing_zeros(lab, store_and_truncate)
 
 
 def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):
