@@ -34,6 +34,7 @@ The supervisor therefore reads the main thread's `stat` in `/proc` every 50 ms, 
 
 A call can wait for another request: a write may have to drop a page that is being read or written back. So stopping the receivers and waiting for all calls can deadlock.
 Telling the requests that others depend on from the rest would need room to park a 16 MiB write. The serving process instead stops receiving for 250 ms at most, and if calls remain, serves for 300 ms and tries again, with a limit that grows to 600 ms.
+It first waits for the calls that remained, and [extends the limit if they were slow](bugs/slow-calls-starved-an-upgrade.md).
 Reads and waits for locks are not waited for: they are interrupted and stay in their slots, as after a crash. A wait for a lock notices its interrupt only once a second, so those are suspended first, while other calls go on.
 
 The supervisor is not upgraded. Executing the new binary in its place would put the one copy of `/dev/fuse` at the mercy of a release that may not start. Its messages are JSON, and a test pins their text.

@@ -149,6 +149,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: `read()` returned contents that the file never had](python-read-returned-contents-that-never-existed.md) | wrong answer |
 | [Python: a listing left entries out if its directory was renamed meanwhile](python-scan-of-a-renamed-directory-left-entries-out.md) | wrong answer |
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
+| [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
@@ -294,6 +295,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
+| [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
@@ -313,6 +315,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
+| [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |

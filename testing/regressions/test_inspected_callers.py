@@ -202,6 +202,19 @@ def test_a_hidden_noappend_write_at_a_size_that_the_kernel_has_passed_goes_there
     expect(found == expected, f"{outcome!r} left {found}")
 
 
+def test_a_refusal_does_not_make_an_append_of_a_noappend_write_at_the_end(lab):
+    require_flags(RWF_NOAPPEND)
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("file")
+    write_file(there, b"head")
+    ours, theirs = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in (here, there))
+    os.write(theirs, b"more")
+    assert isinstance(attempt(os.pwritev, ours, [b"X"], 8, RWF_NOAPPEND), OSError)
+    os.write(theirs, b"last")
+    outcome, found = attempt(os.pwritev, ours, [b"X"], 8, RWF_NOAPPEND), read_file(there)
+    expect((outcome, found) == (1, b"headmoreXast"), f"{outcome!r} left {found}")
+
+
 @known_issue("noappend-write-is-appended")
 def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
     require_flags(RWF_NOAPPEND)

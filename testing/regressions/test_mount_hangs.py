@@ -20,6 +20,7 @@ from harness import (
     AsyncIo,
     Mapping,
     attempt,
+    calls_in_progress,
     checked,
     eventually,
     expect,
@@ -198,6 +199,43 @@ def test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains(lab):
     use_up_the_memory_for_reads()
     lab.do("resume", "meta-0")
     expect(read.outcome(25) == bytes(MIB), "the read of a hole still waits 25 s after meta came back")
+
+
+def test_a_mount_can_be_upgraded_beside_slow_calls_that_overlap(lab):
+    lab.up(mounts=1)
+    files = [os.open(lab.path(0, f"file-{index}"), os.O_WRONLY | os.O_CREAT) for index in range(6)]
+    for server in lab.servers():
+        lab.do("slow", server, "--mibps", 4)
+    is_done, syncs = False, []
+
+    def save(descriptor):
+        while not is_done:
+            os.pwrite(descriptor, os.urandom(2 * MIB), 0)
+            os.fsync(descriptor)
+            syncs.append(descriptor)
+
+    # Each round takes 3 s at the drives' rate, however fast the machine is.
+    threads = [in_thread(save, descriptor) for descriptor in files]
+    wait_until(lambda: set(syncs) == set(files), "every file has been saved")
+    remount = lab.catena("remount", lab.path(0), check=False)
+    is_done = True
+    for thread in threads:
+        thread.result()
+    expect(remount.status == 0, remount.stderr)
+
+
+def test_an_upgrade_is_refused_while_a_call_hangs(lab):
+    lab.up(mounts=1)
+    serving = lab.pid("mount-0")
+    lab.signal(signal.SIGSTOP, "meta-0")
+    hung = in_thread(os.mkdir, lab.path(0, "directory"))
+    wait_until(lambda: calls_in_progress(lab, "mount-0") > 0, "the call has arrived")
+    remount = lab.catena("remount", lab.path(0), check=False)
+    expect("calls in flight did not finish within" in remount.stderr, f"the remount gives {remount}")
+    expect(lab.log("mount-0").count("delay the handover") == 1, "other calls were held up again and again")
+    lab.signal(signal.SIGCONT, "meta-0")
+    hung.result()
+    expect(lab.pid("mount-0") == serving and lab.path(0, "directory").is_dir(), "the mount serves no more")
 
 
 def test_a_remount_refuses_credentials_on_the_mount(lab):

@@ -887,6 +887,22 @@ def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab, is_cover
         assert os.fstat(log).st_size == 0
 
 
+def test_an_open_does_not_wait_after_a_hidden_caller_has_extended_the_file(lab):
+    lab.up(mounts=1, hidden_callers=True)
+    directory = f"/proc/{os.getpid()}/fd/{os.open(lab.path(0, ''), os.O_PATH)}"
+    # The mount then cannot take the kernel's inode lock.
+    lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
+
+    def seconds_taken(path):
+        write_file(path, b"old")
+        began = time.monotonic()
+        os.truncate(path, PAGE)
+        os.close(os.open(path, os.O_WRONLY))
+        return time.monotonic() - began
+
+    expect(any(seconds_taken(f"{directory}/file-{turn}") < 0.9 for turn in range(20)), "every open waited")
+
+
 @known_issue("valid-calls-fail-with-no-fault")
 def test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied(lab):
     lab.up(hidden_callers=True)

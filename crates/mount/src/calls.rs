@@ -130,6 +130,12 @@ impl Calls {
             .map(|entry| (entry.header, entry.began.elapsed()))
     }
 
+    /// Whether a call that a handover must wait for has been running since `moment`.
+    pub fn is_running_since(&self, moment: Instant) -> bool {
+        let is_awaited = |entry: &Entry| entry.header.opcode != opcode::READ || entry.suspended_by.is_some();
+        self.table.lock().entries.values().any(|entry| entry.began <= moment && is_awaited(entry))
+    }
+
     #[cfg(test)]
     pub fn is_interrupted(&self, unique: u64) -> bool {
         self.table.lock().entries[&unique].interrupt.is_raised()

@@ -34,11 +34,13 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for the few writes that remain once the workers have quiesced. Calls wait meanwhile.
 const LAST_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long to keep trying for a moment without calls in flight.
-const QUIESCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long one attempt may hold up new calls. The first attempts are the shortest.
+const QUIESCE_TIMEOUT: Duration = Duration::from_secs(40);
+/// A call that holds up an attempt, and goes on for this long afterwards, is taken to hang.
+const SLOW_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long one attempt may hold up new calls, unless calls have been seen to be slow. The first attempts are the shortest.
 const MIN_QUIESCE_STALL: Duration = Duration::from_millis(250);
 const MAX_QUIESCE_STALL: Duration = Duration::from_millis(600);
-/// Between two attempts, calls are served for this long.
+/// Between two attempts, calls are served for at least this long.
 const QUIESCE_RETRY_PAUSE: Duration = Duration::from_millis(300);
 const DEADLINE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -190,22 +192,35 @@ impl Server {
     }
 
     /// Returns the time at which new calls began to wait. No remembered size is raised until the guard is dropped.
+    ///
+    /// Slow calls that overlap leave no gap, so new calls must wait for as long as those take. Each attempt is therefore
+    /// extended by twice the time that calls still needed after the earlier ones. A call that was waiting for a request ends
+    /// at once, and one that hangs never does, so neither makes other calls wait longer.
     fn quiesce(&self) -> Result<(Instant, RwLockWriteGuard<'_, ()>)> {
-        let began = Instant::now();
-        loop {
+        let (began, mut extension) = (Instant::now(), Duration::ZERO);
+        while began.elapsed() < QUIESCE_TIMEOUT {
             let limit = MAX_QUIESCE_STALL.min(MIN_QUIESCE_STALL + began.elapsed() / 5);
-            if let Some(stopped_at) = self.workers.quiesce(limit) {
-                if let Some(no_raises) = self.workers.adapter.stop_raises(stopped_at + MAX_QUIESCE_STALL) {
-                    return Ok((stopped_at, no_raises));
+            let resumed_at = match self.workers.quiesce(limit, extension) {
+                Ok(stopped_at) => {
+                    let deadline = (stopped_at + MAX_QUIESCE_STALL).max(Instant::now() + MIN_QUIESCE_STALL);
+                    if let Some(no_raises) = self.workers.adapter.stop_raises(deadline) {
+                        return Ok((stopped_at, no_raises));
+                    }
+                    let resumed_at = Instant::now();
+                    self.workers.resume();
+                    tracing::info!("the raise of a remembered size delays the handover");
+                    resumed_at
                 }
-                self.workers.resume();
-                tracing::info!("the raise of a remembered size delays the handover");
-            }
-            if began.elapsed() > QUIESCE_TIMEOUT {
-                bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`");
-            }
-            std::thread::sleep(QUIESCE_RETRY_PAUSE);
+                Err(resumed_at) => resumed_at,
+            };
+            ensure!(
+                self.workers.await_calls_of(resumed_at, SLOW_CALL_TIMEOUT),
+                "calls in flight did not finish within {SLOW_CALL_TIMEOUT:?}; see `catena status`"
+            );
+            extension = SLOW_CALL_TIMEOUT.min(extension + 2 * resumed_at.elapsed());
+            std::thread::sleep(QUIESCE_RETRY_PAUSE.saturating_sub(resumed_at.elapsed()));
         }
+        bail!("calls in flight did not finish together within {QUIESCE_TIMEOUT:?}; see `catena status`")
     }
 
     fn save_and_close(&self) -> Result<()> {

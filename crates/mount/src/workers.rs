@@ -117,26 +117,40 @@ impl Workers {
         self.calls.close();
     }
 
-    /// Stops receiving, waits until no call is running, and returns when it stopped. If that takes longer than `limit`,
-    /// serving goes on: a call may be waiting for the cluster, or for a request that has not been received.
-    pub fn quiesce(&self, limit: Duration) -> Option<Instant> {
+    /// Stops receiving, waits until no call is running, and returns when it stopped. A call may be waiting for the cluster, or
+    /// for a request that has not been received. So after `limit` and `extension`, serving goes on, and the error says
+    /// since when. A drop of pages, which other hosts wait for, is held up for `limit` only.
+    pub fn quiesce(&self, limit: Duration, extension: Duration) -> std::result::Result<Instant, Instant> {
         let attempt = self.gate.attempt();
-        let has_no_waiters = poll(LOCK_SUSPEND_TIMEOUT, || !self.calls.suspend(opcode::SETLKW, attempt));
+        let has_no_waiters =
+            poll(LOCK_SUSPEND_TIMEOUT + extension, || !self.calls.suspend(opcode::SETLKW, attempt));
         let stopped_at = Instant::now();
         self.adapter.set_quiescing(true);
-        let is_idle = || {
+        let mut unblocked_at = stopped_at;
+        while has_no_waiters && stopped_at.elapsed() < limit + extension && unblocked_at.elapsed() < limit {
             self.calls.suspend(opcode::READ, attempt);
-            self.gate.close()
-        };
-        if has_no_waiters && poll(limit, is_idle) {
-            return Some(stopped_at);
+            if self.gate.close() {
+                return Ok(stopped_at);
+            }
+            std::thread::sleep(QUIESCE_POLL_INTERVAL);
+            if !self.device.may_await_request() {
+                unblocked_at = Instant::now();
+            }
         }
         let oldest = self.calls.oldest().map(|(header, age)| (header.opcode, header.node, age));
+        let resumed_at = Instant::now();
         self.resume();
         tracing::info!(
+            calls_stopped_for = ?resumed_at - stopped_at,
+            ?extension,
             "calls in flight delay the handover; the oldest one's opcode, node and age: {oldest:?}"
         );
-        None
+        Err(resumed_at)
+    }
+
+    /// Returns whether the calls that were running at `moment` have ended within `limit`.
+    pub fn await_calls_of(&self, moment: Instant, limit: Duration) -> bool {
+        poll(limit, || !self.calls.is_running_since(moment))
     }
 
     /// Undoes [`Self::quiesce`].

@@ -432,9 +432,17 @@ impl Adapter {
         if self.files.repeats_whole_write(node, write) {
             return Ok(());
         }
-        // With the true size in the kernel, a repeated append would replace nothing.
+        // With the true size in the kernel, a repeated append would replace nothing. If the file ends at this offset, it
+        // replaces nothing anyway, and with that size in the kernel the repeated write would be taken for an append.
         self.files.end_change();
-        self.files.getattr(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
+        let fetch = || match self.client.getattr(InodeId(header.node)).errno()? {
+            found if found.size == write.offset => Err(Errno::OPNOTSUPP),
+            found => Ok(found),
+        };
+        match self.files.getattr(node, header.pid, fetch) {
+            Ok(_) | Err(Errno::OPNOTSUPP) => {}
+            Err(errno) => return Err(errno),
+        }
         self.files.expect_repetition(node, write);
         Err(Errno::OPNOTSUPP)
     }

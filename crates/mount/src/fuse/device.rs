@@ -70,6 +70,8 @@ pub struct Device {
     negotiated: Negotiated,
     /// How many drops have begun and ended, for the nodes with each remainder.
     drops: [[AtomicU64; 2]; DROP_COUNTERS],
+    /// The notifications in progress that can wait in the kernel for a request.
+    notifying: AtomicU64,
 }
 
 /// What was agreed with the kernel at mount time. The supervisor tells each serving process, of any later release too.
@@ -129,7 +131,8 @@ impl Device {
 
     /// A device that another process has negotiated.
     pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
-        Self { descriptor, negotiated, drops: std::array::from_fn(|_| Default::default()) }
+        let drops = std::array::from_fn(|_| Default::default());
+        Self { descriptor, negotiated, drops, notifying: AtomicU64::new(0) }
     }
 
     pub fn negotiated(&self) -> Negotiated {
@@ -232,8 +235,20 @@ impl Device {
         let [begun, ended] = &self.drops[message.node as usize % DROP_COUNTERS];
         begun.fetch_add(1, SeqCst);
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
-        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes());
+        let _ = self.notify(|| self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes()));
         ended.fetch_add(1, SeqCst);
+    }
+
+    fn notify<T>(&self, send: impl FnOnce() -> T) -> T {
+        self.notifying.fetch_add(1, SeqCst);
+        let outcome = send();
+        self.notifying.fetch_sub(1, SeqCst);
+        outcome
+    }
+
+    /// Whether a thread of this process may be waiting in the kernel for a request to be served.
+    pub fn may_await_request(&self) -> bool {
+        self.notifying.load(SeqCst) > 0
     }
 
     /// For a reply that has the same effect on the replies in flight.
@@ -255,7 +270,8 @@ impl Device {
         let can_expire = self.negotiated.minor >= abi::EXPIRE_ONLY_MINOR;
         let (name, flags) = if can_expire { (name, abi::EXPIRE_ONLY) } else { (&b"/"[..], 0) };
         let entry = InvalEntryOut { parent, name_length: name.len() as u32, flags };
-        let outcome = self.send_parts(0, abi::NOTIFY_INVAL_ENTRY, &[entry.as_bytes(), name, &[0]]);
+        let outcome =
+            self.notify(|| self.send_parts(0, abi::NOTIFY_INVAL_ENTRY, &[entry.as_bytes(), name, &[0]]));
         outcome == if can_expire { Ok(()) } else { Err(Errno::NOENT) }
     }
 
@@ -271,7 +287,7 @@ impl Device {
         let parts = [(message.as_ptr(), message.len()), (std::ptr::null(), 1)]
             .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
         // SAFETY: the kernel only reads through these pointers, and answers the null one with EFAULT.
-        unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) };
+        self.notify(|| unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) });
     }
 
     /// Has the kernel send cached bytes in a request with the number `unique`. This waits for no page.

@@ -152,7 +152,9 @@ impl Files {
     /// Waits until a hidden caller's forced update can no longer undo a raise, if one has been made since. Returns whether it
     /// has waited. `take_lock` tries to get the kernel's inode lock.
     pub fn await_hidden_update(&self, node: u64, take_lock: impl FnOnce() -> Option<InodeLock>) -> bool {
-        let is_in_doubt = |file: &KernelFile| file.may_be_forced_unseen() && file.min_size < file.latest;
+        let is_in_doubt = |file: &KernelFile| {
+            file.may_be_forced_unseen() && file.sizes.has_earlier_size_in(file.min_size..file.latest)
+        };
         let Some(forced_at) = self.get(node).filter(is_in_doubt).and_then(|file| file.forced_at) else {
             return false;
         };

@@ -81,6 +81,11 @@ impl Sizes {
         size == self.latest || self.raising.contains(&size) || self.is_earlier_size(size)
     }
 
+    pub fn has_earlier_size_in(&self, sizes: Range<u64>) -> bool {
+        let first = self.earlier_sizes.get(self.first_ending_after(sizes.start));
+        first.is_some_and(|it| it.start.max(sizes.start) < sizes.end)
+    }
+
     fn is_earlier_size(&self, size: u64) -> bool {
         self.earlier_sizes.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
