@@ -150,14 +150,21 @@ pub fn run(number: &str) -> Result<()> {
     std::env::set_current_dir("/")?;
     let connection =
         Connection { number: number.parse()?, directory: io::stdin().as_fd().try_clone_to_owned()? };
+    let mut unseen_for = Duration::ZERO;
     loop {
         match connection.holder()? {
             Holder::Live(descriptor) => {
+                unseen_for = Duration::ZERO;
                 while connection.is_in(&descriptor) && connection.user().is_some() {
                     std::thread::sleep(POLL_INTERVAL);
                 }
             }
             Holder::OnlyDead if !connection.abort_if_abandoned()? => {}
+            // One search can miss a device that is passing from one process to another.
+            Holder::Nobody if unseen_for < PATIENCE && connection.user().is_some() => {
+                std::thread::sleep(POLL_INTERVAL);
+                unseen_for += POLL_INTERVAL;
+            }
             _ => return Ok(()),
         }
     }
