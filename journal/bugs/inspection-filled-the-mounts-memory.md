@@ -6,6 +6,8 @@
 
 **Cause.** An inspection read the caller's `/proc/PID/maps` whole, and each line there has a path. An inspection that has been given up goes on reading.
 
-**Fix.** The file is read one line at a time. A caller that has a line of over 16 KiB counts as one that cannot be inspected.
+**Fix.** The file is read one line at a time. Only the first 16 KiB of a line are kept.
+A first fix gave up at a longer line. The mount then missed that the buffer of that caller's `read` was in a mapping, and the bytes could be lost.
 
-**Test.** `test_a_users_mappings_cost_the_mount_little_memory_when_it_inspects_her` in `testing/regressions/test_hostile_users.py`.
+**Test.** `test_a_users_mappings_cost_the_mount_little_memory_when_it_inspects_her` in `testing/regressions/test_hostile_users.py`, and
+`test_a_read_into_a_mapping_survives_although_its_caller_has_mapped_a_file_with_a_long_path` in `testing/regressions/test_mapped_stores.py`.

@@ -691,6 +691,16 @@ def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
+def test_a_read_into_a_mapping_survives_although_its_caller_has_mapped_a_file_with_a_long_path(lab):
+    lab.up()
+    os.chdir(lab.scratch)
+    for _ in range(100):
+        os.mkdir("d" * 255)
+        os.chdir("d" * 255)
+    Mapping(opened("file"), PAGE)
+    read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), may_be_refused=True)
+
+
 def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
     lab.up(hidden_callers=True)
     write_file(lab.path(0, "file"), bytes(PAGE))

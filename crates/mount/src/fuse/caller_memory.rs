@@ -20,7 +20,7 @@ const MAX_RING_BYTES: u64 = 4 << 20;
 const MAX_RINGS: usize = 1024;
 /// The longest write that Linux makes has fewer, unless its segments are tiny.
 const MAX_REQUESTS: usize = 4096;
-/// Several times the longest path that a system call takes.
+/// A longer line of `/proc/PID/maps` loses the end of its path.
 const MAX_LINE_BYTES: u64 = 16 << 10;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
 const RING_ENTRIES_OFFSET: &str = "10000000";
@@ -176,7 +176,10 @@ impl CallerMemory {
         while outcome != Some(true)
             && maps.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).ok()? > 0
         {
-            outcome = Some(is_wanted(&String::from_utf8_lossy(line.strip_suffix(b"\n")?)));
+            if line.pop() != Some(b'\n') {
+                maps.skip_until(b'\n').ok()?;
+            }
+            outcome = Some(is_wanted(&String::from_utf8_lossy(&line)));
             line.clear();
         }
         outcome
