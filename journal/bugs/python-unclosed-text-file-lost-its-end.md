@@ -8,8 +8,9 @@ That took only a function as `sys.excepthook`, or one of the program's classes i
 **Cause.** Python's text files and buffers flush in their finalisers. If anything keeps the program's globals alive, those run after the interpreter has emptied
 the package's modules. The write then raised a `TypeError`, which finalisers ignore. Python's own files need no module.
 
-**Fix.** An `atexit` handler flushes each text file and buffer that wraps a file of the package. A write that a still later finaliser makes can be lost, as any Python code can fail by then.
+**Fix.** An `atexit` handler flushes each text file and buffer that wraps a file of the package, even after `gc.freeze`. From then on a text file holds nothing back, since other exit handlers may still write.
+A later write can still be lost if it goes through an `io.BufferedWriter`, or if a finaliser makes it, as any Python code can fail by then.
 
-**Cost.** One pass over the process's objects at exit.
+**Cost.** One pass over the process's objects at exit, if it has opened a file for writing.
 
-**Test.** `test_a_process_that_ends_saves_its_writes_and_hands_back_its_leases` in `python/tests/test_processes.py`, in the two cases "after the modules are cleared".
+**Test.** `test_a_process_that_ends_saves_its_writes_and_hands_back_its_leases` in `python/tests/test_processes.py`, in the two cases "after the modules are cleared" and the two that follow them.

@@ -15,6 +15,7 @@ import os
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._process import PerProcess, native
@@ -45,6 +46,9 @@ _LINES_BYTES = 256 << 10
 _LARGE_READ_BYTES = 16 << 20
 #: A read to the end of a file asks for this much more than the size, since only a short read proves the end.
 MARGIN_BYTES = 4 << 10
+
+# The processes that have opened a file for writing: this one, or those that it was forked from.
+_writers: set[ModuleType] = set()
 
 _FLAGS = {
     "r": os.O_RDONLY,
@@ -119,6 +123,8 @@ class File(io.BufferedIOBase):
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
         only_reads = self._flags & os.O_ACCMODE == os.O_RDONLY
+        if not only_reads:
+            _writers.add(self._opener)
         session = client._reading_session() if only_reads else client._session()
         handle = self._handles.here().fill(lambda: session.open(path, self._flags, permissions))
         self._inode, self._known_loss = handle.inode, handle.known_loss()
@@ -327,6 +333,10 @@ def _flush_wrappers() -> None:
 
     Their finalisers would, but may run after the interpreter has emptied the modules that a write needs.
     """
+    if all(process.is_inherited() for process in list(_writers)):
+        return
+    # `get_objects` leaves out what `gc.freeze` has set aside.
+    gc.unfreeze()
     buffers, texts = (io.BufferedWriter, io.BufferedRandom), io.TextIOWrapper
     # `isinstance` would ask each object for its class, which can run any code.
     for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
@@ -337,5 +347,8 @@ def _flush_wrappers() -> None:
             if isinstance(file, File) and file.writable() and not file._opener.is_inherited():
                 try:
                     wrapper.flush()
+                    # Exit handlers that are older than this one have yet to run.
+                    if isinstance(wrapper, texts):
+                        wrapper.reconfigure(write_through=True)
                 except OSError as error:
                     print(f"catena: writes that were never flushed are lost: {error}", file=sys.stderr)

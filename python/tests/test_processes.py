@@ -134,6 +134,15 @@ ENDINGS = {
         "import io; sys.text = io.TextIOWrapper(io.BufferedWriter(file)); sys.text.write('!')",
         0,
     ),
+    "finaliser of a frozen object": (
+        "import gc, io; sys.text = io.TextIOWrapper(file); sys.text.write('!'); gc.freeze()",
+        0,
+    ),
+    "exit handler that is older than the package's": (
+        "import atexit, io; sys.text = io.TextIOWrapper(file); atexit.register(sys.text.write, '!')\n"
+        "atexit.unregister(catena._file._flush_wrappers); atexit.register(catena._file._flush_wrappers)",
+        0,
+    ),
     "os._exit": ("file.write(b'!'); os._exit(4)", 4),
     "SIGTERM": ("file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()", -signal.SIGTERM),
     "SIGTERM after a handler has come and gone": (
