@@ -4,6 +4,7 @@ import errno
 import fcntl
 import multiprocessing
 import os
+import signal
 import struct
 
 import pytest
@@ -247,6 +248,20 @@ def test_threads_that_lock_unrelated_files_are_no_deadlock(lab, caller):
     for host in (0, 1):
         fcntl.lockf(files[host][host], fcntl.LOCK_UN)
     expect([wait.outcome(20) for wait in waits] == [None, None], "the released locks are not granted")
+
+
+def test_a_signal_does_not_interrupt_an_unlock(lab):
+    """Each unlock waits for another thread's request. Python's own calls would hide an `EINTR`."""
+    lab.up()
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))
+    fcntl.lockf(theirs, fcntl.LOCK_EX)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    in_thread(fcntl.lockf, ours, fcntl.LOCK_EX).settle()
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+    unlock = struct.pack("hhqqi4x", fcntl.F_UNLCK, 0, 0, 0, 0)
+    outcomes = [libc.fcntl(ours, fcntl.F_SETLKW, unlock) for _ in range(3)]
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    expect(outcomes == [0] * 3, f"the unlocks return {outcomes}")
 
 
 @pytest.mark.parametrize("caller", ["visible", "hidden"])

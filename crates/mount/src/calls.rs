@@ -37,6 +37,8 @@ struct Entry {
     interrupt: Interrupt,
     /// The call must fail. An interrupt without this flag only asks a read to give back its memory and start again.
     cancelled: bool,
+    /// Any signal ends the call, and not only one that kills its caller.
+    ends_at_any_signal: bool,
     /// The budget that the call would give its memory back to.
     may_yield: Option<ReadBudget>,
     /// If the call fails, it is not answered, but served again after this attempt at a handover.
@@ -82,6 +84,7 @@ impl Calls {
             began,
             interrupt: interrupt.clone(),
             cancelled: false,
+            ends_at_any_signal: header.opcode == opcode::SETLKW,
             may_yield: None,
             suspended_by,
         };
@@ -101,10 +104,11 @@ impl Calls {
         let mut pause = MIN_POLL_INTERVAL;
         loop {
             std::thread::sleep(pause);
-            let Some(header) = self.table.lock().entries.get(&unique).map(|entry| entry.header) else {
+            let found = self.table.lock().entries.get(&unique).map(|it| (it.header, it.ends_at_any_signal));
+            let Some((header, ends_at_any_signal)) = found else {
                 return pause > MIN_POLL_INTERVAL;
             };
-            if header.opcode == opcode::SETLKW || caller::is_dying(header.pid) {
+            if ends_at_any_signal || caller::is_dying(header.pid) {
                 self.table.lock().entries.entry(unique).and_modify(Entry::cancel);
                 return true;
             }
@@ -184,6 +188,11 @@ impl Call<'_> {
     /// The attempt at a handover that has interrupted this call.
     pub fn suspended_by(&self) -> Option<u64> {
         self.calls.table.lock().entries.get(&self.unique)?.suspended_by
+    }
+
+    /// For an unlock, which the kernel may send as a wait for a lock. No program expects it to give `EINTR`.
+    pub fn outlast_signals(&self) {
+        self.calls.table.lock().entries.entry(self.unique).and_modify(|it| it.ends_at_any_signal = false);
     }
 
     pub fn ask_others_to_yield(&self, budget: ReadBudget) {

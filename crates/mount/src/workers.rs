@@ -24,7 +24,7 @@ use rustix::io::{Errno, Result};
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
+use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, opcode};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::{Device, Request};
 use crate::gate::Gate;
@@ -327,6 +327,11 @@ impl Workers {
         };
         let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
             let mut request = Request::parse(bytes)?;
+            if header.opcode == opcode::SETLKW
+                && request.arguments.clone().take::<LockIn>()?.lock.kind == libc::F_UNLCK
+            {
+                call.outlast_signals();
+            }
             if call.must_not_wait {
                 request.header.opcode = opcode::SETLK;
             }
