@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
+| [A lost block cannot be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 
 ## Partly fixed
 
@@ -316,6 +317,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
+| [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |

@@ -14,6 +14,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -345,6 +346,18 @@ def test_bytes_that_a_lost_block_keeps_from_being_trimmed_block_only_growth_and_
     data = data.ljust(2 * CHUNK, b"\0") + b"x"
     expect_contents(lab, data)
     expect(read_file(lab.path(1, "restored") / "file") == data, "the restored file has its truncated bytes")
+
+
+@known_issue("cut-lost-block-cannot-be-overwritten")
+def test_a_write_can_replace_all_that_a_truncate_has_left_of_a_lost_block(lab):
+    data, servers = store(lab)
+    for server in servers:
+        corrupt(lab, server, data, 5)
+    os.truncate(lab.path(0, "file"), 5 * BLOCK + 100)
+    data[5 * BLOCK :] = rest = os.urandom(100)
+    outcome = attempt(write_file, lab.path(0, "file"), rest, 5 * BLOCK)
+    expect(outcome is None, f"the write gives {outcome!r}")
+    expect_contents(lab, data)
 
 
 def test_a_dead_writers_file_can_be_read_although_the_block_in_which_it_ends_is_lost(lab):
