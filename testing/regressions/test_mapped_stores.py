@@ -528,6 +528,7 @@ def test_a_new_size_zeroes_none_of_another_hosts_bytes_in_a_page_that_is_being_r
 def expect_no_passing_zeros(lab, zero):
     """Host 1 numbers its writes, and host 0 loads them while `zero` is called again and again."""
     here, there, done = lab.path(0, "file"), lab.path(1, "file"), lab.scratch / "done"
+    is_mapped = lab.scratch / "mapped"
 
     def write():
         descriptor, number = os.open(there, os.O_WRONLY), 0
@@ -537,6 +538,7 @@ def expect_no_passing_zeros(lab, zero):
     def watch():
         mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, writable=False)
         cell, latest, zeroed = ctypes.c_uint64.from_address(mapping.address + 64), 0, 0
+        is_mapped.write_text(str(cell.value))
         while not done.exists():
             for _ in range(1000):
                 if not (found := cell.value):
@@ -546,7 +548,9 @@ def expect_no_passing_zeros(lab, zero):
                 else:
                     latest = found
 
-    writer, watcher = in_process(write), in_process(watch)
+    watcher = in_process(watch)
+    wait_until(is_mapped.exists, "the page has been read")
+    writer = in_process(write)
     ends_at = time.monotonic() + 20
     for _ in range(150):
         if not watcher.has_ended() and time.monotonic() < ends_at:
@@ -583,7 +587,9 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_s
         while True:
             look()
 
-    in_process(keep_looking)
+    # A caller that shares its core takes longer to finish.
+    for process in (in_process(keep_looking), lab.spawn("sh", "-c", "while :; do :; done")):
+        os.sched_setaffinity(process.pid, {max(os.sched_getaffinity(0))})
     expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
 
 
