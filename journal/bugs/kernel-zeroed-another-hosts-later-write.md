@@ -24,3 +24,5 @@ Those calls then also wait for another host's writes to be published.
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the two tests after it, in `testing/regressions/test_mapped_stores.py`. The last has a modified page. It is expected to fail, and may pass.
 `test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.
+No test shows a punch whose caller is too slow. The caller would have to stall inside the kernel, between the answer and the zeroing, where no signal stops it.
+A busy core delays it there, but not reliably for seconds.
