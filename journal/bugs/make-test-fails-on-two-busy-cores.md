@@ -34,6 +34,8 @@ The threads of chaos then waited 2 to 13 ms.
 **What remains.** No run on two cores has yet passed as a whole. Of two runs with that fix, the first failed in [a wrong test](two-checks-rejected-correct-runs.md), since replaced, and in pjdfstest because `TMPDIR` was too long for a socket's path.
 In the second, on a virtual machine whose other cores were overloaded, only `every_promise_holds_under_random_faults` failed among the tests on labs. Its calls took up to 26 s, and `catena remount` gave up four times.
 At each attempt some call of 1 to 6 s was in flight, so the serving process never quiesced within its 10 s. The old process went on serving, and no answer was wrong. That [has since been fixed](slow-calls-starved-an-upgrade.md).
+That test then ran twice on two cores that other work shared, and no upgrade was refused. One run passed. In the other, opening and mapping a file took 97 s, and so counted as a hang.
+It began 17 s before the upgrade, and the longest calls all came from that mount, nearly all of them through mappings. They may have queued for their one process's address space, but that has not been shown.
 
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.
