@@ -18,7 +18,7 @@ The command was `testing/measure/from-drives train`, on one otherwise idle 32-co
 
 We did not trace the loss to one fix. An earlier comparison, with `92f8c50` and about half of the fixes, showed no difference beyond its machine's noise: 3.0, 5.4 and 7.0 GiB/s before, and 4.3, 7.0 and 6.9 after.
 
-The later fixes, from `bd489013` to `f190f911`, did not change that job. The VM was short of processor time during the first run of `bd489013`.
+The fixes from `bd489013` to `f190f911`, did not change that job. The VM was short of processor time during the first run of `bd489013`.
 
 | From the drives, in the order of the runs | `bd489013` | `f190f911` |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A meta leader that outlived a power cut made its standby trust an old copy of etcd
 
-**Status:** fixed. **Kind:** lost data. **Area:** etcd, meta and backups.
+**Status:** fixed. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** etcd lost its last change in a power cut, which both meta servers outlived. The standby had not read that change yet. The leader went on renewing, and then died.
 The standby led from the old copy until the drives had answered it.

@@ -1,6 +1,6 @@
 # During an upgrade, meta waited 5 s for storage servers that were up
 
-**Status:** fixed. **Kind:** hang or crash. **Area:** etcd, meta and backups.
+**Status:** fixed. **Kind:** hang or crash. **Area:** metadata and backups.
 
 **How it showed.** Meta servers are upgraded before storage servers. One that started with no leader beside it then stalled calls for 5 s more, and logged `waiting for storage servers`.
 

@@ -1,6 +1,6 @@
 # An old copy of etcd is served while all the witnesses of its last change are away
 
-**Status:** open. **Kind:** lost data. **Area:** etcd, meta and backups.
+**Status:** open. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** etcd lost its last change in a power cut that also hit the meta servers, the hosts and the two servers that [had recorded the change](old-copy-of-etcd-was-served.md).
 The other servers kept running, so the chains served. Meta led from the old copy. It refuses the store when a witness returns, but until then a synced file can be missing or short.
