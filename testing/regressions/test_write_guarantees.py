@@ -702,3 +702,21 @@ def test_a_host_that_has_lost_a_lock_changes_the_file_only_after_a_close_or_a_ne
     attempt(os.close, old)
     os.truncate(here, 1)
     assert read_file(there) == b"o"
+
+
+LATE_WRITER = """
+import atexit, io, sys
+atexit.register(lambda: sys.log.write(b"last"))
+import catena
+sys.log = io.BufferedWriter(catena.Client().open("/log", "wb"))
+sys.log.write(b"first ")
+"""
+
+
+@known_issue("python-unclosed-text-file-lost-its-end")
+def test_python_saves_what_a_late_exit_handler_writes_to_a_buffer(lab):
+    lab.up()
+    assert lab.spawn_python(LATE_WRITER).result(60).status == 0
+    found = lab.path(1, "log").read_bytes()
+    assert found.startswith(b"first ")
+    expect(found == b"first last", f"the program ended with status 0, and its file holds {found}")
