@@ -16,6 +16,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
+| [Python: fsspec's `mv` could lose files](fsspec-move-loses-files.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
@@ -31,12 +33,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
+| [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
+| [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
@@ -48,6 +52,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`make test` can fail on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
+| [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
+| [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
@@ -66,9 +72,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
-| [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
-| [Python: fsspec's `mv` could lose files](fsspec-move-loses-files.md) | lost data |
 | [Python: fsspec's `rm` could remove the wrong files](fsspec-removes-the-wrong-files.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
@@ -159,7 +163,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
-| [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
@@ -242,7 +245,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
-| [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
 | [A read waited behind a dead chain that it did not need](read-waits-behind-a-dead-chain.md) | hang or crash |
 | [Many readers of a long log could depose each meta leader in turn](readers-of-a-long-log-deposed-meta.md) | hang or crash |
@@ -315,11 +317,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
-| [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
-| [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
 | [A test took empty chunks past the end for losing copies](test-took-chunks-bound-ahead-for-losers.md) | broken promise |

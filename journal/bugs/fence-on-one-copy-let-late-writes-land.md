@@ -1,6 +1,6 @@
 # A fence on one copy let a lost writer's writes land late
 
-**Status:** fixed. **Kind:** lost data. **Area:** drives and chains.
+**Status:** partly fixed. **Kind:** lost data. **Area:** drives and chains.
 
 **How it showed.** A lost writer's file had been [fenced on a chain of one copy](dead-writers-file-waits-for-every-chain.md). No release had this bug.
 
@@ -15,9 +15,11 @@
 The fence's state records that it was taken on one copy, and the comparison then drops the file's versions that were only staged, and are older than the fence.
 
 **Cost.** The file cannot be written until all its chains have two copies. Calls that arrive behind such a writer wait with it.
-If the only copy is destroyed, a write of the lost writer can still land between `catena trust` and the file's next writer. That replaces nothing that was written later.
+
+**What remains.** If the only copy is destroyed, a write of the lost writer can still land between `catena trust` and the file's next writer. That replaces nothing that was written later.
 
 **Test.** `test_a_fenced_writer_overwrites_nothing_although_the_only_copy_of_its_fence_is_destroyed` and
 `test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence` in `testing/regressions/test_outages.py`,
 `a_file_that_was_fenced_on_one_copy_is_fenced_again_for_its_next_writer` in `crates/meta/src/volume/tests/writing.rs`, and
 `a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy` in `crates/chain/tests/scenarios/main.rs`.
+`test_a_fenced_write_does_not_land_between_trust_and_the_next_writer` in `testing/regressions/test_outages.py` is expected to fail.

@@ -1,6 +1,6 @@
 # Python: fsspec's `mv` could lose files
 
-**Status:** fixed. **Kind:** lost data. **Area:** other.
+**Status:** partly fixed. **Kind:** lost data. **Area:** other.
 
 **How it showed.** Each of these returned success.
 
@@ -14,8 +14,10 @@
 
 **Fix.** A move that would give two files one name, or replace a file that it has yet to move, fails with `EEXIST` before it moves anything. Directories are compared by inode, since several paths may lead to one. Between volumes, a directory replaces only an empty directory, and is private until it is complete.
 A file is synced before it is copied, and the move fails with `EBUSY` and keeps it if it has changed by the end. A copy with another owner or group loses its set-ID bits.
-As with `mv(1)`, the copy and the removal are not one atomic step: a change between the last check and the removal is still lost.
 
 **Cost.** A `stat` of each directory in a move of several files. A sync and two `stat` calls for each file that moves between volumes. A move of a directory that failed half way cannot be repeated until its partial copy has been removed.
 
+**What remains.** As with `mv(1)`, the copy and the removal are not one atomic step. A change between the last check and the removal is lost.
+
 **Test.** `test_a_move_refuses_to_give_two_files_one_name` and the six tests after it in `python/tests/test_fsspec.py`.
+`test_a_move_between_volumes_keeps_a_change_that_comes_just_before_the_removal` in `testing/regressions/test_write_guarantees.py` is expected to fail.

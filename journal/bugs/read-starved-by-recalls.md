@@ -1,6 +1,6 @@
 # A read never returned while its file was often touched or reopened
 
-**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** partly fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** A read that took 0.3 s never returned while another host ran `touch` on the file ten times a second, or while a process on its own host appended with `echo >>` as often.
 
@@ -9,7 +9,10 @@
 **Fix.** When a read starts again, the lease waits for it for up to twice as long as its last attempt took. The wait is at most 4 s for the second attempt, and that limit doubles with each further one, so a read that is stuck on a dead chain still holds up nobody for long.
 A read that meets the end of a shared file must ask meta for the size after its bytes have arrived. Meta does not answer `Locate` under a recalled lease, so the read then asks as `stat` does.
 
-**Cost.** A call that ends a lease (a first write, a truncate or a change of times) can wait for one slow read on each host that reads the file. A client with limited credentials still has only 5 s to answer a recall before meta stops renewing its session, so a read of over about 14 s can still starve there.
+**Cost.** A call that ends a lease (a first write, a truncate or a change of times) can wait for one slow read on each host that reads the file.
 
-**Test.** `a_slow_read_returns_while_its_lease_keeps_ending` in `crates/catena/tests/files/progress.rs`.
+**What remains.** A client with limited credentials still has only 5 s to answer a recall before meta stops renewing its session, so a read of over about 14 s can still starve there.
+
+**Test.** None for what remains, which follows from these limits and has not been reproduced. A test would have to watch several attempts of over 14 s each, and none has been written.
+The fix has `a_slow_read_returns_while_its_lease_keeps_ending` in `crates/catena/tests/files/progress.rs`.
 `testing/regressions/test_shared_files_under_faults.py` plays the same fault at random, on mounts.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from harness import (
@@ -11,6 +12,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -147,6 +149,37 @@ def test_a_fenced_writer_overwrites_nothing_although_the_only_copy_of_its_fence_
     eventually(lambda: lab.find_on_drive(others[0], b"bad" + data[3:64]) >= 0 or late.has_ended(0), 5)
     lab.crash("mount-1")
     expect_contents(there, b"new" + data[3:])
+
+
+@known_issue("fence-on-one-copy-let-late-writes-land")
+def test_a_fenced_write_does_not_land_between_trust_and_the_next_writer(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    data = os.urandom(CHUNK)
+    write_file(here, data)
+    *others, tail = lab.members("file")
+    descriptor = os.open(here, os.O_WRONLY)
+    os.pwrite(descriptor, b"old", 0)
+    os.fsync(descriptor)
+    lab.kill(*others)
+    os.pwrite(descriptor, b"bad", 0)
+    late = in_thread(os.fsync, descriptor)
+    wait_until(lambda: lab.members("file") == [tail], "the chain is down to one copy")
+    lab.do("cut", "mount-0", "--from", "meta-0")
+    lab.do("pause", "mount-0")
+    assert attempt(read_file, there, seconds=60) == b"old" + data[3:]
+    lab.do("wipe", tail)
+    lab.each("start", tail, *others)
+    wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
+    trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+    lab.do("resume", "mount-0")
+    eventually(lambda: lab.find_on_drive(others[0], b"bad" + data[3:64]) >= 0 or late.has_ended(0), 30)
+    # A write that is on a drive may not be committed yet, so look several times, each with an empty cache.
+    for _ in range(10):
+        lab.crash("mount-1")
+        found = in_thread(read_file, there).result()
+        expect(found == b"old" + data[3:], f"with no writer, the file has changed to {summary(found)}")
+        time.sleep(1)
 
 
 def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab):

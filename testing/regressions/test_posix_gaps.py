@@ -126,6 +126,25 @@ def test_rsync_copies_a_file_exactly_when_it_preallocates(lab):
     expect(found == data, f"the copy of {len(data)} bytes has {len(found)}")
 
 
+@known_issue("stat-ignored-preallocated-space")
+def test_stat_counts_preallocated_space_in_a_volume_with_many_unwritten_ranges(lab):
+    lab.up(servers=1, mounts=1)
+
+    def reserve_a_byte_in_many_files(name):
+        (directory := lab.path(0, name)).mkdir()
+        for number in range(256):
+            descriptor = os.open(directory / str(number), os.O_WRONLY | os.O_CREAT)
+            checked(libc.fallocate(descriptor, KEEP_SIZE, 0, 1))
+            os.close(descriptor)
+
+    for call in [in_thread(reserve_a_byte_in_many_files, f"other-{number}") for number in range(64)]:
+        call.result(200)
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    assert allocate(descriptor, 0, 16, KEEP_SIZE) == 0
+    found = os.fstat(descriptor).st_blocks * 512
+    expect(found == 16 * MIB, f"after reserving 16 MiB, stat counts {found} bytes")
+
+
 def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     lab.up(mounts=1)
     lab.admin("quota", "--bytes", "40M")

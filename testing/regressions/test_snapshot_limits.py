@@ -1,11 +1,14 @@
 """Snapshots beside quotas, schedules and users."""
 
+import contextlib
 import json
 import os
+import re
 import time
+import urllib.request
 
 import pytest
-from harness import MIB, attempt, eventually, expect, read_file, wait_until, write_file
+from harness import MIB, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
 
 USER = 12345
 
@@ -49,6 +52,34 @@ def test_a_stopped_schedule_deletes_no_snapshot(lab):
     lab.do("resume", "mount-1")
     gone = eventually(lambda: kept - set(snapshots_of(lab, tree)), 10)
     expect(not gone, f"{gone} was deleted after --stop had returned")
+
+
+@known_issue("schedule-stalled-without-a-word")
+def test_a_schedule_goes_on_after_all_hosts_have_died(lab):
+    lab.up(servers=1, mounts=3)
+    (tree := lab.path(0, "tree")).mkdir()
+    write_file(tree / "file", b"text")
+    assert all(read_file(path) == b"text" for path in lab.paths("tree/file"))
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 100)
+    wait_until(lambda: snapshots_of(lab, tree), "there is a snapshot")
+    metrics = f"http://{lab.flag('meta-0', '--metrics-listen')}/metrics"
+
+    def count():
+        """Asks no host, since meta would hear from it."""
+        with contextlib.suppress(OSError), urllib.request.urlopen(metrics, timeout=30) as reply:
+            text = reply.read().decode()
+            return sum(map(int, re.findall(r"(?m)^catena_volume_snapshots\b.* (\d+)$", text)))
+        return 0
+
+    # A host dies as a writer, whom the next snapshot must wait for. An earlier one would end its lease.
+    wait_until(lambda: 1 < time.time() % 10 < 4, "no snapshot is due soon")
+    descriptor = os.open(tree / "file", os.O_WRONLY)
+    os.write(descriptor, b"more")
+    os.fsync(descriptor)
+    lab.kill("mount-0", "mount-1", "mount-2", "meta-0")
+    lab.do("start", "meta-0")
+    before = wait_until(count, "meta has loaded the volume")
+    expect(eventually(lambda: count() > before, 22), "the schedule has taken no snapshot for 22 s")
 
 
 def test_the_schedules_of_removed_directories_do_not_count(lab):

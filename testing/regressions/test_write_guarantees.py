@@ -154,6 +154,25 @@ def test_a_move_between_volumes_fails_until_a_sync_has_reported_the_loss(lab):
     expect(found == [errno.EIO] * 3 + [None], f"two moves, a sync and a move give {found}")
 
 
+@known_issue("fsspec-move-loses-files")
+def test_a_move_between_volumes_keeps_a_change_that_comes_just_before_the_removal(lab):
+    lab.up("--volumes=2", servers=1, mounts=1)
+    write_file(lab.path(0, "latest"), b"old")
+    system = lab.package().CatenaFileSystem()
+    remove = system._remove
+
+    def replace_and_remove(*arguments, **options):
+        write_file(lab.path(0, "next"), b"new")
+        os.rename(lab.path(0, "next"), lab.path(0, "latest"))
+        remove(*arguments, **options)
+
+    system._remove = replace_and_remove
+    outcome = attempt(system.mv, "/latest", "/volume-1/latest", seconds=60)
+    assert outcome is None or outcome.errno == errno.EBUSY
+    found = [attempt(read_file, lab.path(0, name)) for name in ("latest", "volume-1/latest")]
+    expect(b"new" in found, f"the source and the target hold {found}")
+
+
 @pytest.mark.parametrize("call", ["overwrite", "slice"])
 def test_a_host_that_dies_in_a_write_leaves_no_error_for_another_that_reads_and_writes(lab, call):
     lab.up()
