@@ -20,6 +20,7 @@ Meta's simulation and its fuzzer report descriptors for writing. The simulation 
 - While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
 - In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
 - CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
+- `catena-test upgrade --python` never starts its Python processes, so all their calls fail.
 - CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.
 
 **Test.** `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs` is expected to fail. For the fixes, the test before it and

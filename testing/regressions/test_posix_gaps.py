@@ -315,3 +315,18 @@ def test_a_file_can_be_extended_although_a_block_of_its_frozen_last_chunk_is_los
         lab.flip_bit(server, data[:64])
     outcome = attempt(write_file, tree / "file", b"more", MIB)
     expect(outcome is None, f"a write at the end gives {outcome!r}")
+
+
+@known_issue("refused-zero-range-grows-the-file")
+def test_a_zero_range_that_the_quota_refuses_leaves_the_size_alone(lab):
+    lab.up(servers=1, mounts=1)
+    (tree := lab.path(0, "tree")).mkdir()
+    size = 680_000
+    write_file(tree / "file", b"A" * size)
+    lab.catena("snapshot", "create", tree, "before")
+    lab.admin("quota", "--bytes", "700K")
+    descriptor = os.open(tree / "file", os.O_WRONLY)
+    outcome = attempt(lambda: checked(libc.fallocate(descriptor, ZERO_RANGE, size + 1, 5000)))
+    assert outcome == 0 or outcome.errno == errno.EDQUOT
+    found = os.fstat(descriptor).st_size
+    expect(outcome == 0 or found == size, f"the call gave EDQUOT, and the file has grown to {found} bytes")
