@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
+| [Truncates of a file that other hosts map stall all its calls for five seconds](truncate-held-up-other-hosts.md) | hang or crash |
 | [A lost block cannot be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refuses has already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 
@@ -245,6 +246,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
+| [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
 | [A read waited behind a dead chain that it did not need](read-waits-behind-a-dead-chain.md) | hang or crash |

@@ -345,3 +345,32 @@ def test_overwrites_go_on_while_three_of_eight_drives_hang(lab):
     eventually(lambda: all(write.has_ended() for write in writes))
     outcomes = [write.outcome(0) for write in writes]
     expect(outcomes == [None] * 3, f"overwrites in chains with two healthy drives give {outcomes}")
+
+
+FORK_DURING_FIRST_READ = """
+import catena, os, signal, tempfile, threading, time
+search, is_searching = tempfile._get_default_tempdir, threading.Event()
+
+def search_slowly():
+    is_searching.set()
+    time.sleep(1)
+    return search()
+
+tempfile._get_default_tempdir = search_slowly
+reader = threading.Thread(target=lambda: catena.Client().open("/file").read())
+reader.start()
+assert is_searching.wait(60)
+if not (child := os.fork()):
+    signal.alarm(60)
+    os._exit(catena.Client().open("/file").read() != b"text")
+reader.join()
+print(os.waitpid(child, 0)[1])
+"""
+
+
+def test_a_python_process_can_fork_while_another_thread_makes_its_first_read(lab):
+    lab.up(servers=1, mounts=1)
+    write_file(lab.path(0, "file"), b"text")
+    finished = lab.spawn_python(FORK_DURING_FIRST_READ).result(90)
+    assert finished.status == 0, finished.stderr
+    expect(finished.stdout == "0\n", f"the child's read hung or failed, with the status {finished.stdout}")

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import random
 import re
 import signal
 import struct
@@ -981,3 +982,39 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     load.settle()
     lab.each("resume", *lab.servers())
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
+
+
+@known_issue("truncate-held-up-other-hosts", sometimes=True)
+def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "file"), b"a" * MIB)
+    populate_read, end = 22, time.monotonic() + 12
+
+    def somewhere():
+        return random.choice([70_000, 200_000, MIB]) + random.randrange(9000)
+
+    def truncate(descriptor):
+        os.ftruncate(descriptor, somewhere())
+
+    def write(descriptor):
+        os.pwrite(descriptor, b"w" * 9000, random.randrange(200_000))
+
+    def load(descriptor):
+        os.fstat(descriptor)
+        mapping = Mapping(descriptor, PAGE, somewhere() // PAGE * PAGE, writable=False)
+        # This fails past the end of the file.
+        attempt(mapping.advise, populate_read)
+        mapping.unmap()
+
+    def longest(mount, call):
+        flags, times = os.O_RDONLY if call is load else os.O_RDWR, [0]
+        descriptor = os.open(lab.path(mount, "file"), flags)
+        while (began := time.monotonic()) < end:
+            call(descriptor)
+            times.append(time.monotonic() - began)
+            time.sleep(random.random() / 50)
+        return max(times)
+
+    jobs = [(0, truncate), (1, write), *[(mount, load) for mount in range(3)] * 3]
+    found = max(job.result(90) for job in [in_process(longest, *job) for job in jobs])
+    expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
