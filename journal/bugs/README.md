@@ -11,6 +11,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [Truncates of a file that other hosts map stall all its calls for five seconds](truncate-held-up-other-hosts.md) | hang or crash |
+| [Chaos once saw a store on its own host, and then the old value on another](chaos-saw-a-store-late-on-another-host.md) | broken promise |
 | [A lost block cannot be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refuses has already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 
