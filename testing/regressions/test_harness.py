@@ -1,7 +1,9 @@
 """An example of a test, and checks that the harness can be trusted."""
 
+import json
 import os
 import signal
+import threading
 
 import pytest
 from harness import (
@@ -12,11 +14,14 @@ from harness import (
     attempt,
     expect,
     in_process,
+    libc,
     read_file,
     sandbox,
     summary,
+    wait_until,
     write_file,
 )
+from harness.lab import process_fields
 
 
 def test_a_synced_file_outlives_its_host_and_a_server(lab):
@@ -57,6 +62,25 @@ def test_a_test_that_hangs_on_a_mount_is_ended_and_fails(scratch):
     with pytest.raises(AssertionError, match="did not end in 10 s"):
         sandbox.run(hang, scratch, 10)
     assert not any(lab.is_running(node.name) for node in lab.directory.glob("pid/*"))
+
+
+def test_a_node_runs_until_its_last_thread_has_ended(lab):
+    """A killed server's main thread ends at once, while one that waits for the disk keeps the ports open."""
+
+    def end_the_main_thread():
+        os.setsid()
+        threading.Thread(target=threading.Event().wait).start()
+        libc.pthread_exit(None)
+
+    node = in_process(end_the_main_thread)
+    wait_until(lambda: process_fields(node.pid)[0] == "Z", "the main thread has ended")
+    process = {"id": node.pid, "start_tick": int(process_fields(node.pid)[19])}
+    for folder, record in [("pid", node.pid), ("run", {"process": process})]:
+        (lab.directory / folder).mkdir(parents=True)
+        (lab.directory / folder / "etcd-0").write_text(json.dumps(record))
+    assert lab.is_running("etcd-0")
+    node.kill()
+    wait_until(lambda: not lab.is_running("etcd-0"), "the node has ended")
 
 
 def test_a_broken_promise_reaches_pytest(scratch):

@@ -275,11 +275,12 @@ def test_a_standby_asks_the_witnesses_however_quickly_etcd_has_restarted(lab):
     lab.signal(signal.SIGKILL, *ETCD)
     wait_until(lambda: not any(map(lab.is_running, ETCD)), "etcd is down")
     lab.roll_back(*ETCD)
-    for command in commands:
-        lab.spawn(*command)
+    members = [lab.spawn(*command) for command in commands]
     lab.signal(signal.SIGCONT, standby)
     lab.kill(leader, *MOUNTS)
     start(lab, *MANAGERS)
+    for member in members:
+        assert eventually(lambda it=member: "ready to serve" in it.output(), 60), member.output()
     expect_refusal_by(lab, standby, log_before)
 
 
@@ -596,7 +597,8 @@ def test_a_volume_that_is_newer_than_the_restored_table_is_not_made_again(lab):
     lab.admin("backup", "--to", new)
 
     founding = [lab.command_line(member) for member in ETCD]
-    os.kill(first.pid, signal.SIGKILL)
+    first.kill()
+    assert first.has_ended(60)
     lab.kill("mount-0", *LEADERS)
     lab.each("wipe", *ETCD)
     for command in founding:

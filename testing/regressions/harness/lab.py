@@ -103,14 +103,16 @@ class Lab:
         return int(process_fields(self.pid(mount))[1])
 
     def is_running(self, node):
+        """Whether any of its threads is left, and so may still hold its ports and locks."""
         try:
-            pid = self.pid(node)
-            # A busy machine reuses an id within seconds. Only this sandbox's processes have its TMPDIR.
-            environment = Path(f"/proc/{pid}/environ").read_bytes()
-            is_another = environment and bytes(self.scratch) not in environment
-            return not is_another and process_fields(pid)[0] != "Z"
+            pid, first = self.pid(node), json.loads((self.directory / "run" / node).read_text())["process"]
+            fields = process_fields(pid)
         except (FileNotFoundError, ProcessLookupError):
             return False
+        state, (session, threads, start_tick) = fields[0], (int(fields[it]) for it in (3, 17, 19))
+        # A busy machine reuses an id within seconds. A node's processes are in the session of its first.
+        is_ours = session == first["id"] and (pid != session or start_tick == first["start_tick"])
+        return is_ours and (state not in "ZX" or threads > 1)
 
     def command_line(self, node):
         return Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")[:-1]
