@@ -1241,21 +1241,29 @@ def test_one_sendfile_gives_one_version_of_a_chunk(lab):
 @pytest.mark.parametrize("call", ["unlink", "rename"])
 def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(lab, call):
     lab.up(mounts=3)
-    (directory := lab.path(0, "directory")).mkdir()
     lab.path(0, "links").mkdir()
-    write_file(directory / "file", b"data")
-    write_file(directory / "other", b"")
-    here, there = (os.open(lab.path(host, "directory/file"), os.O_RDONLY) for host in (0, 1))
-    # The removal waits for the third host's lease on the directory, which meta withholds just after a change.
-    time.sleep(2.5)
-    lab.path(2, "directory").stat()
-    lab.do("pause", "mount-2")
-    arguments = [directory / "other"] * (call == "rename") + [directory / "file"]
-    removal = in_thread(getattr(os, call), *arguments).settle()
-    checked(libc.linkat(there, b"", there, bytes(lab.path(1, "links/second")), AT_EMPTY_PATH))
-    assert not removal.has_ended()
-    lab.do("resume", "mount-2")
-    removal.result()
+
+    def overtake():
+        """The file's descriptor on the first host, unless the link came too late: the lease lasts 1 s."""
+        name = os.urandom(8).hex()
+        (directory := lab.path(0, name)).mkdir()
+        write_file(directory / "file", b"data")
+        write_file(directory / "other", b"")
+        here, there = (os.open(lab.path(host, f"{name}/file"), os.O_RDONLY) for host in (0, 1))
+        # The removal waits for the third host's lease on the directory, which is withheld after a change.
+        time.sleep(2.5)
+        lab.path(2, name).stat()
+        lab.signal(signal.SIGSTOP, "mount-2")
+        arguments = [directory / "other"] * (call == "rename") + [directory / "file"]
+        removal = in_thread(getattr(os, call), *arguments).settle(0.2)
+        is_linked = libc.linkat(there, b"", there, bytes(lab.path(1, f"links/{name}")), AT_EMPTY_PATH) == 0
+        assert is_linked or ctypes.get_errno() == errno.ENOENT
+        has_overtaken = is_linked and not removal.has_ended()
+        lab.signal(signal.SIGCONT, "mount-2")
+        removal.result()
+        return has_overtaken and here
+
+    here = wait_until(overtake, "the link overtakes the removal")
     status = (ctypes.c_uint32 * 64)()
     checked(libc.statx(here, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, status))
     expect(status[4] == 1, f"the file has one name, and the kernel counts {status[4]}")
