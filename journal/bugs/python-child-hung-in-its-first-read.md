@@ -6,6 +6,6 @@
 
 **Cause.** The read proxy's socket is in the temporary directory. Python's first search for that directory holds a lock, and the child inherited the lock without its holder.
 
-**Fix.** The package completes that search before each fork. No child hung in 40 starts.
+**Fix.** The package gives each child a new lock.
 
 **Test.** `test_a_python_process_can_fork_while_another_thread_makes_its_first_read` in `testing/regressions/test_client_stalls.py`.

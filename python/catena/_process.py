@@ -29,6 +29,9 @@ with open(_native.__file__, "rb") as _library:
 _successors: dict[ModuleType, ModuleType] = {}
 _copies = itertools.count(1)
 
+# The first search for the temporary directory holds this lock, so a child can inherit it from another thread.
+os.register_at_fork(after_in_child=lambda: vars(tempfile).update(_once_lock=threading.Lock()))
+
 
 def native() -> ModuleType:
     """This process's copy of `catena._native`."""

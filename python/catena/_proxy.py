@@ -15,7 +15,6 @@ import stat
 import sys
 import tempfile
 import time
-from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -44,15 +43,6 @@ _RETRY_PAUSE_SECONDS = 0.05
 
 # Closing any descriptor of a file would drop this process's lock on it, so they stay open.
 _lock_files: dict[Path, int] = {}
-
-
-def _find_temporary_directory() -> None:
-    """Only the first search holds a lock, which a child could inherit from another thread."""
-    with suppress(OSError):
-        tempfile.gettempdir()
-
-
-os.register_at_fork(before=_find_temporary_directory)
 
 
 def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:

@@ -374,3 +374,20 @@ def test_a_python_process_can_fork_while_another_thread_makes_its_first_read(lab
     finished = lab.spawn_python(FORK_DURING_FIRST_READ).result(90)
     assert finished.status == 0, finished.stderr
     expect(finished.stdout == "0\n", f"the child's read hung or failed, with the status {finished.stdout}")
+
+
+CHOOSE_TMPDIR_AFTER_FORK = """
+import catena, os, sys, tempfile
+if not os.fork():
+    os.environ["TMPDIR"] = sys.argv[1]
+    print(tempfile.gettempdir())
+    os._exit(0)
+os.wait()
+"""
+
+
+def test_a_forked_python_process_can_choose_its_own_temporary_directory(lab):
+    (chosen := lab.scratch / "job").mkdir()
+    finished = lab.spawn_python(CHOOSE_TMPDIR_AFTER_FORK, chosen).result()
+    assert finished.status == 0, finished.stderr
+    expect(finished.stdout == f"{chosen}\n", f"the child uses {finished.stdout}")
