@@ -340,8 +340,8 @@ def _flush_wrappers() -> None:
     buffers, texts = (io.BufferedWriter, io.BufferedRandom), io.TextIOWrapper
     # `isinstance` would ask each object for its class, which can run any code.
     for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
-        # A wrapper raises this if it is closed or detached.
-        with suppress(ValueError):
+        # A wrapper raises an error if it is closed or detached, and a subclass may raise any.
+        with suppress(Exception):
             file = wrapper.buffer if isinstance(wrapper, texts) else wrapper
             file = file.raw if isinstance(file, buffers) else file
             if isinstance(file, File) and file.writable() and not file._opener.is_inherited():

@@ -143,6 +143,11 @@ ENDINGS = {
         "atexit.unregister(catena._file._flush_wrappers); atexit.register(catena._file._flush_wrappers)",
         0,
     ),
+    "finaliser beside wrappers that raise": (
+        "import io\nclass Odd(io.TextIOWrapper): buffer = property(lambda _: 1 / 0)\n"
+        "sys.all = [Odd(io.BytesIO()), io.TextIOWrapper(file), Odd(io.BytesIO())]; sys.all[1].write('!')",
+        0,
+    ),
     "os._exit": ("file.write(b'!'); os._exit(4)", 4),
     "SIGTERM": ("file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()", -signal.SIGTERM),
     "SIGTERM after a handler has come and gone": (
