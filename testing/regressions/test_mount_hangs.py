@@ -28,6 +28,7 @@ from harness import (
     in_thread,
     known_issue,
     libc,
+    sandbox,
     wait_until,
     write_file,
 )
@@ -327,6 +328,34 @@ def test_a_guard_leaves_a_later_connection_with_the_same_number_alone(lab):
     os.kill(guard, signal.SIGCONT)
     expect(eventually(lambda: not guard_of(lab.path(0))), "the guard outlives its mount")
     first_request = attempt(os.read, socket.recv_fds(receiver, 1, 1)[1][0], MIB)
+    expect(isinstance(first_request, bytes), f"the other file system's device gives {first_request!r}")
+
+
+def test_a_lab_aborts_no_connection_by_the_number_of_a_mount_that_has_gone(lab):
+    lab.up(mounts=1)
+    lab.kill("mount-0")
+    # An ordinary file stands for the next mount's `abort`, and a lease on it holds up whoever opens it.
+    checked(libc.mount(b"none", b"/sys/fs/fuse/connections", b"tmpfs", 0, None))
+    abort = Path(f"/sys/fs/fuse/connections/{number_of(lab.path(0))}/abort")
+    abort.parent.mkdir()
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    lease = os.open(abort, os.O_RDONLY | os.O_CREAT)
+    fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    down = lab.spawn(lab.binary, "lab", "down", lab.directory)
+    wait_until(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "the lab opens the file")
+    checked(libc.umount2(bytes(lab.path(0)), 0))
+    os.close(lease)
+    assert down.result().status == 0, down.output()
+    expect(abort.read_bytes() == b"", "the lab aborts the next mount with that number")
+
+
+def test_a_sandbox_aborts_no_mount_that_it_has_inherited(lab):
+    device, _ = mount_unserved(point := lab.scratch / "other")
+    # The inner sandbox cannot detach its copy of a mount that is covered.
+    checked(libc.mount(b"none", bytes(point), b"tmpfs", 0, None))
+    (inner := lab.scratch / "inner").mkdir()
+    sandbox.run(lambda: None, inner, 60)
+    first_request = attempt(os.read, device, MIB)
     expect(isinstance(first_request, bytes), f"the other file system's device gives {first_request!r}")
 
 

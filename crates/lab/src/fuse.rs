@@ -3,12 +3,13 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 
 use crate::poll;
@@ -56,7 +57,13 @@ impl Mounted {
     /// Fails every call that waits for the daemon, and takes the mount away even from those who use it.
     pub fn remove(&self) -> Result<()> {
         // A forced unmount aborts the connection too, but only root may force one.
-        let _ = fs::write(format!("/sys/fs/fuse/connections/{}/abort", self.connection), "1");
+        let abort = format!("/sys/fs/fuse/connections/{}/abort", self.connection);
+        // The number passes to another mount once this one has gone, but an open file stays with its connection.
+        if let Ok(mut abort) = fs::File::options().write(true).open(abort)
+            && self.is_mounted()?
+        {
+            let _ = abort.write_all(b"1");
+        }
         if unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {
             return Ok(());
         }
@@ -66,10 +73,12 @@ impl Mounted {
             Ok(output) => String::from_utf8_lossy(&output.stderr).into_owned(),
             Err(error) => format!("it needs root or fusermount3: {error}"),
         };
-        if mounted_under(&self.path)?.iter().any(|other| other.connection == self.connection) {
-            bail!("cannot unmount {}: {}", self.path.display(), reason.trim());
-        }
+        ensure!(!self.is_mounted()?, "cannot unmount {}: {}", self.path.display(), reason.trim());
         Ok(())
+    }
+
+    fn is_mounted(&self) -> Result<bool> {
+        Ok(mounted_under(&self.path)?.iter().any(|other| other.connection == self.connection))
     }
 }
 

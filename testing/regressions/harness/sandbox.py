@@ -122,6 +122,9 @@ class Connections:
         self.directory, self.aborts = directory, {}
         directory.mkdir()
         checked(libc.mount(b"none", bytes(directory), b"fusectl", 0, None))
+        # Other people's mounts that could not be detached, such as those that are covered.
+        self.notice_new()
+        self.inherited = set(self.aborts)
 
     def notice_new(self):
         for number, _ in fuse_mounts():
@@ -132,9 +135,9 @@ class Connections:
 
     def abort_all(self):
         self.notice_new()
-        for abort in self.aborts.values():
+        for own in self.aborts.keys() - self.inherited:
             with contextlib.suppress(OSError):
-                abort.write(b"1")
+                self.aborts[own].write(b"1")
 
 
 def kill_children():
