@@ -8,7 +8,7 @@ Six threads that write and sync on slow drives do the same on an idle machine.
 **Cause.** A call can wait for a request that has not been received, so each attempt to quiesce stopped receiving for 0.6 s at most. Between attempts, new calls began. If calls took longer than that, some were always in flight.
 
 **Fix.** After a failed attempt, the mount serves until the calls that held it up have ended, and extends the later attempts by twice that time, up to 10 s.
-A call that was waiting for a request ends at once, and extends nothing. One that goes on for 10 s has the upgrade refused, with no further attempt.
+A call that was waiting for a request ends at once, and extends nothing. One that hangs has the upgrade refused, with no further attempt.
 An attempt still ends after 0.6 s if a drop of pages or a raise is waiting in the kernel, since that may need a request, and other hosts wait for it.
 
 **Cost.** On a mount whose calls are slow, an upgrade holds up all new calls until the slow ones have ended, for up to 11 s. It can try for 40 s, not 10, and is still refused if every attempt meets a drop that needs a request.

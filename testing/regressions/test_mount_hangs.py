@@ -225,6 +225,23 @@ def test_a_mount_can_be_upgraded_beside_slow_calls_that_overlap(lab):
     expect(remount.status == 0, remount.stderr)
 
 
+def test_an_upgrade_waits_for_a_write_that_another_host_holds_up_for_more_than_a_lease(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    assert os.pread(os.open(there, os.O_RDONLY), 9, 0) == b"old"
+    descriptor = os.open(here, os.O_WRONLY)
+    lab.do("pause", "mount-1")
+    write = in_thread(os.pwrite, descriptor, b"new", 3).settle(0.2)
+    remount = lab.spawn(lab.binary, "remount", lab.path(0))
+    # A new leader gives the silent host a whole lease again, as the takeover of a crashing mount does.
+    write.has_ended(5)
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    expect(remount.result(120).status == 0, remount.output())
+    assert write.result() == 3
+
+
 def test_an_upgrade_is_refused_while_a_call_hangs(lab):
     lab.up(mounts=1)
     serving = lab.pid("mount-0")

@@ -33,13 +33,13 @@ use crate::{Config, metrics, root};
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for the few writes that remain once the workers have quiesced. Calls wait meanwhile.
 const LAST_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long to keep trying for a moment without calls in flight.
+/// How long to keep trying for a moment without calls in flight. Another host's failure can hold a call up for two leases.
 const QUIESCE_TIMEOUT: Duration = Duration::from_secs(40);
-/// A call that holds up an attempt, and goes on for this long afterwards, is taken to hang.
-const SLOW_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long one attempt may hold up new calls, unless calls have been seen to be slow. The first attempts are the shortest.
 const MIN_QUIESCE_STALL: Duration = Duration::from_millis(250);
 const MAX_QUIESCE_STALL: Duration = Duration::from_millis(600);
+/// The most that slow calls add to an attempt.
+const MAX_QUIESCE_EXTENSION: Duration = Duration::from_secs(10);
 /// Between two attempts, calls are served for at least this long.
 const QUIESCE_RETRY_PAUSE: Duration = Duration::from_millis(300);
 const DEADLINE_INTERVAL: Duration = Duration::from_millis(100);
@@ -213,14 +213,11 @@ impl Server {
                 }
                 Err(resumed_at) => resumed_at,
             };
-            ensure!(
-                self.workers.await_calls_of(resumed_at, SLOW_CALL_TIMEOUT),
-                "calls in flight did not finish within {SLOW_CALL_TIMEOUT:?}; see `catena status`"
-            );
-            extension = SLOW_CALL_TIMEOUT.min(extension + 2 * resumed_at.elapsed());
+            self.workers.await_calls_of(resumed_at, QUIESCE_TIMEOUT.saturating_sub(began.elapsed()));
+            extension = MAX_QUIESCE_EXTENSION.min(extension + 2 * resumed_at.elapsed());
             std::thread::sleep(QUIESCE_RETRY_PAUSE.saturating_sub(resumed_at.elapsed()));
         }
-        bail!("calls in flight did not finish together within {QUIESCE_TIMEOUT:?}; see `catena status`")
+        bail!("calls in flight did not finish within {QUIESCE_TIMEOUT:?}; see `catena status`")
     }
 
     fn save_and_close(&self) -> Result<()> {

@@ -148,9 +148,9 @@ impl Workers {
         Err(resumed_at)
     }
 
-    /// Returns whether the calls that were running at `moment` have ended within `limit`.
-    pub fn await_calls_of(&self, moment: Instant, limit: Duration) -> bool {
-        poll(limit, || !self.calls.is_running_since(moment))
+    /// Waits until the calls that were running at `moment` have ended, for `limit` at most.
+    pub fn await_calls_of(&self, moment: Instant, limit: Duration) {
+        poll(limit, || !self.calls.is_running_since(moment));
     }
 
     /// Undoes [`Self::quiesce`].

@@ -8,7 +8,7 @@ use crate::history::{Call, History, Request, SECOND, Time};
 
 /// Whatever the faults, they are over well within this. A call that takes longer is taken to hang.
 pub const HANG: Time = 90 * SECOND;
-/// How long `catena remount` waits for the calls in flight before it gives up.
+/// A call that makes `catena remount` give up must have been held up this shortly before.
 const QUIESCING: Time = 10 * SECOND;
 /// Longer than the upgrade itself may hold up a call meanwhile, which is 0.6 s at a time.
 const HELD_UP: Time = 3 * SECOND;
