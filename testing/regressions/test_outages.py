@@ -243,6 +243,18 @@ def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(l
     expect(lab.status()["possibly_rolled_back"], "the damaged drive's writes are given up with no warning")
 
 
+def test_a_server_logs_a_bad_sector_that_the_mirror_of_the_log_cannot_replace(lab):
+    """The operator looks for this message before `catena trust`."""
+    lab.up(drives=2)
+    write_file(lab.path(0, "file"), b"synced")
+    lab.power_cut("storage-0")
+    for name, byte in ("log", b"\xaa"), ("log-mirror", b"\0"):
+        file = lab.drive("storage-0") / name
+        file.write_bytes(byte * file.stat().st_size)
+    lab.each("start", "storage-0")
+    expect(eventually(lambda: "the log has a bad sector" in lab.log("storage-0")), "the server says nothing")
+
+
 def test_forget_says_that_a_lone_survivor_still_waits_for_trust(lab):
     lab.up()
     write_file(lab.path(0, "file"), b"synced")

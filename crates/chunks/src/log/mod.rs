@@ -255,6 +255,14 @@ fn batch_at([log, mirror]: &[Ring; 2], at: Position, secret: u64) -> Result<Opti
             Ok(Some(batch))
         }
         Err(error) if is_log_bad => Err(error),
+        _ if is_log_bad => {
+            // Before `catena trust`, the operator looks for this message to learn that the drive may have lost writes.
+            tracing::warn!(
+                batch = at.batches,
+                "the log has a bad sector, and its mirror has no batch there; the last writes may be lost"
+            );
+            Ok(None)
+        }
         _ => Ok(None),
     }
 }
