@@ -368,10 +368,12 @@ def test_a_new_supervisor_tells_systemd_that_it_is_the_main_process(lab):
     main = int(message.split(b"=")[1])
     for sent in (signal.SIGSTOP, signal.SIGTERM, signal.SIGINT, signal.SIGCONT):
         os.kill(main, sent)
-    expect(
-        eventually(lambda: isinstance(attempt(os.listdir, point), OSError) or not point.is_mount()),
-        "it serves on",
-    )
+
+    def is_served():
+        return not isinstance(attempt(os.listdir, point), OSError) and point.is_mount()
+
+    # The connection can end at any moment, and so between those two calls.
+    expect(eventually(lambda: attempt(is_served) is False), "it serves on")
 
 
 def start_mount(lab, point):

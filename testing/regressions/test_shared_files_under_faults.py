@@ -54,6 +54,8 @@ def expect_that_all_end(calls, what):
     return outcomes
 
 
+# Each of the 15 checkpoints that are too large rightly waits some 10 s for room.
+@pytest.mark.time_limit(600)
 @pytest.mark.parametrize("is_sized_first", [False, True])
 def test_a_shared_checkpoint_that_fills_the_cluster_ends_and_succeeds_once_there_is_room(lab, is_sized_first):
     lab.up("--drive-gib=1", servers=1, mounts=HOSTS)
