@@ -14,13 +14,13 @@ Zeros and failed pages in chaos's mapped files of fixed size are judged, and no 
 Their [search](../races.md) decides all but about four rounds in a thousand, and not all but a few in a hundred. In most rounds, a thread that will not write opens the file only to read, so that another host's owner buffers beside it.
 A write [beside a healthy host's descriptor for writing](healthy-host-hears-of-another-hosts-loss.md) excuses no error there, unless it may be a slice or the meta leader may have changed.
 Meta's simulation and its fuzzer report descriptors for writing. The simulation checks that no owner buffers beside one, or unknown to meta, and caught each of four mistakes that we planted by hand. None of this uncovered a bug.
+`catena-test upgrade --python` never started its Python processes, so all their calls failed. It now starts them.
 
 **What remains.**
 
 - While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
 - In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
 - CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
-- `catena-test upgrade --python` never starts its Python processes, so all their calls fail.
 - CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.
 
 **Test.** `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs` is expected to fail. For the fixes, the test before it and

@@ -149,7 +149,7 @@ fn play_rounds(
     conclude(&report, config.json)
 }
 
-fn contact(lab: &Lab) -> Contact {
+pub(crate) fn contact(lab: &Lab) -> Contact {
     let managers: Vec<_> = lab.plan().managers().iter().map(ToString::to_string).collect();
     Contact { managers: managers.join(","), credentials: lab.directory().credentials().join("client.pem") }
 }

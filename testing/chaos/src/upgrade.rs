@@ -14,6 +14,7 @@ use catena_lab::{Kind, Lab, Node, Options};
 use crate::earlier_files::EarlierFiles;
 use crate::faults::FAILOVER;
 use crate::history::{History, NEVER, Timeline, now};
+use crate::python::{FIRST_PYTHON_HOST, PythonHosts};
 use crate::recorder::Script;
 use crate::report::{Report, seconds};
 use crate::round::{Load, Round, Stage};
@@ -53,17 +54,20 @@ pub fn upgrade(config: &UpgradeConfig, binary: &Path) -> Result<()> {
     let old_mounts = (0..config.mounts).map(|mount| (mount, 0..NEVER)).collect();
     let timeline = Timeline { old_mounts, ..Timeline::default() };
     let outcome = EarlierFiles::create(&lab, &old).and_then(|files| {
-        let mut rollout = Rollout { lab: &lab, old: &old, new: binary, files: &files, timeline };
-        run::conclude(&play(config, &mut rollout)?, false)?;
+        let round = lab.directory().root().join("round");
+        fs::create_dir(&round)?;
+        let python_hosts =
+            PythonHosts::start(config.load.python.as_deref(), run::contact(&lab), &round, config.mounts)?;
+        let mut rollout =
+            Rollout { lab: &lab, old: &old, new: binary, files: &files, python_hosts, timeline };
+        run::conclude(&play(config, &round, &mut rollout)?, false)?;
         files.restore(binary)
     });
     lab.down()?;
     outcome
 }
 
-fn play(config: &UpgradeConfig, rollout: &mut Rollout<'_>) -> Result<Report> {
-    let directory = &rollout.lab.directory().root().join("round");
-    fs::create_dir(directory)?;
+fn play(config: &UpgradeConfig, directory: &Path, rollout: &mut Rollout<'_>) -> Result<Report> {
     let roots = rollout.lab.mounts().iter().map(|mount| mount.join("upgrade")).collect();
     let script = Script::new(roots, config.mounts, rand::random(), &config.load);
     let script = Script { has_old_mounts: true, ..script };
@@ -80,6 +84,8 @@ struct Rollout<'a> {
     old: &'a Path,
     new: &'a Path,
     files: &'a EarlierFiles<'a>,
+    /// They keep their release throughout, so it must be the new one.
+    python_hosts: PythonHosts,
     timeline: Timeline,
 }
 
@@ -107,9 +113,11 @@ impl Stage for Rollout<'_> {
 
     fn crash(&mut self) -> Result<()> {
         self.timeline.crash = now();
-        (0..self.lab.plan().mounts).for_each(|mount| self.timeline.begin_hit(mount, true));
+        let hosts = (0..self.lab.plan().mounts).flat_map(|mount| [mount, FIRST_PYTHON_HOST + mount]);
+        hosts.for_each(|host| self.timeline.begin_hit(host, true));
         let nodes = self.lab.plan().all_nodes();
         self.lab.fail_together(&nodes, false)?;
+        self.timeline.mishaps.extend(self.python_hosts.kill_all().err().map(|error| format!("{error:#}")));
         nodes.into_iter().try_for_each(|node| self.lab.kill(node))
     }
 
