@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [Truncates of a file that other hosts map stall all its calls for five seconds](truncate-held-up-other-hosts.md) | hang or crash |
-| [Chaos once saw a store on its own host, and then the old value on another](chaos-saw-a-store-late-on-another-host.md) | broken promise |
 | [A lost block cannot be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refuses has already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 
@@ -282,6 +281,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
+| [Chaos rejected a store that other hosts saw only after its `msync`](chaos-saw-a-store-late-on-another-host.md) | broken promise |
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |

@@ -137,7 +137,7 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
             _ => violations.push(Violation::new("a published file is not whole", [open, call])),
         }
     }
-    violations.extend(register::check(&renames, &opens));
+    violations.extend(register::check(&renames, &opens, |_| false));
     violations
 }
 

@@ -110,8 +110,12 @@ fn was_interrupted(history: &History, call: &Call) -> bool {
 /// Whether it is a store to a mapping whose host was lost before `msync` had succeeded. The host saw the store at once.
 fn is_unsynced_store(history: &History, write: &Call) -> bool {
     !write.answered()
-        && history.mode(write).is_some_and(|mode| mode.mapped != Mapped::No)
+        && is_mapped(history, write)
         && history.timeline.losses_during(write.host, history.opened(write), write.end).next().is_some()
+}
+
+fn is_mapped(history: &History, call: &Call) -> bool {
+    history.mode(call).is_some_and(|mode| mode.mapped != Mapped::No)
 }
 
 fn view(read: &Call, edges: &BTreeSet<u64>) -> Result<View, Violation> {
@@ -174,7 +178,7 @@ fn check_cell(
             return Some(Violation::new("a stale read found a write that was lost", [lost, later, read]));
         }
     }
-    register::check(&kept, &reads)
+    register::check(&kept, &reads, |call| is_mapped(history, call))
 }
 
 fn range(call: &Call) -> Range<u64> {
@@ -250,6 +254,58 @@ mod tests {
         assert!(verdict(Mapped::Kept, failed(), 1, 0).contains("stale"));
         assert!(verdict(Mapped::Kept, failed(), 0, 2).contains("stale"));
         assert!(verdict(Mapped::No, failed(), 0, 0).contains("stale"));
+    }
+
+    /// Hosts 0 and 1 begin to store 2 and 3 over 1. Each look is a host and the value that it then sees. A look at 0
+    /// stands for the end of host 0's `msync`. Host 1's never ends.
+    fn during_stores(stores: Mapped, loads: Mapped, looks: &[(u16, Stamp)]) -> &'static str {
+        let (mut sketch, _) = written_once();
+        let mut open = |host, mapped| {
+            let mode = Mode { mapped, flush: Flush::Always, ..plain(Access::Update) };
+            sketch.call(host, "file", Request::Open(mode), Reply::Done).id
+        };
+        let (writers, readers) =
+            ([0, 1].map(|host| open(host, stores)), [0, 1, 2].map(|host| open(host, loads)));
+        sketch.begin(writers[1], write(0, 32, 3));
+        let during = looks.iter().take_while(|(_, stamp)| *stamp != 0).count();
+        sketch.through(writers[0], write(0, 32, 2), Reply::Done).end += 10 * during as u64 + 1;
+        for &(host, stamp) in looks.iter().filter(|(_, stamp)| *stamp != 0) {
+            let read = Request::Read { offset: 0, length: 32 };
+            sketch.through(readers[usize::from(host)], read, Reply::Runs(runs(&[(stamp, 32)])));
+        }
+        sketch.verdict(check)
+    }
+
+    #[test]
+    fn other_hosts_may_miss_a_store_that_its_own_host_has_loaded_until_its_sync_ends() {
+        for looks in [
+            &[(0, 2), (1, 1), (0, 0), (1, 2)][..],
+            &[(0, 2), (2, 1), (0, 2), (2, 2)],
+            // Both hosts have modified their own pages, which are written back in either order.
+            &[(0, 2), (1, 3), (0, 2), (2, 1), (0, 0), (1, 2)],
+            &[(0, 2), (1, 3), (0, 2), (2, 1), (0, 0), (0, 3)],
+        ] {
+            assert_eq!(during_stores(Mapped::Kept, Mapped::Kept, looks), "", "{looks:?}");
+            assert!(during_stores(Mapped::No, Mapped::Kept, looks).contains("stale"), "{looks:?}");
+            assert!(during_stores(Mapped::Kept, Mapped::No, looks).contains("stale"), "{looks:?}");
+        }
+    }
+
+    #[test]
+    fn no_host_may_miss_a_store_that_is_synced_or_that_it_has_seen_or_that_has_left_its_host() {
+        for looks in [
+            &[(0, 2), (0, 0), (1, 1)][..],
+            &[(0, 2), (0, 1)],
+            &[(0, 2), (1, 2), (2, 1)],
+            &[(0, 2), (1, 2), (1, 1)],
+            // Hosts must also agree on the order of the stores.
+            &[(0, 2), (0, 3), (0, 2)],
+            &[(0, 2), (0, 3), (2, 2)],
+            &[(0, 2), (0, 3), (0, 0), (2, 2)],
+            &[(0, 2), (1, 3), (0, 3), (1, 2)],
+        ] {
+            assert!(during_stores(Mapped::Kept, Mapped::Kept, looks).contains("stale"), "{looks:?}");
+        }
     }
 
     #[test]
