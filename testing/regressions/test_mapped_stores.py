@@ -25,6 +25,7 @@ from harness import (
     in_thread,
     known_issue,
     libc,
+    metric,
     read_file,
     summary,
     wait_until,
@@ -244,16 +245,34 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
             passes += 1
             (lab.scratch / f"scanned-{start}").touch()
 
+    def last_passes():
+        return sorted(it.stat().st_mtime_ns for it in lab.scratch.glob("scanned-*"))
+
     def write():
         descriptor, writes = opened(lab.path(1, "file")), 0
-        while writes < 100 or len(list(lab.scratch.glob("scanned-*"))) < 4:
+        while writes < 100 or len(last_passes()) < 4:
             os.pwrite(descriptor, b"w", writes % 2048 * PAGE + 100)
             writes += 1
         done.touch()
+        return writes
 
-    calls = [in_process(write)] + [in_process(scan, start * PAGE) for start in range(4)]
-    outcomes = [call.outcome(40) for call in calls]
-    expect(outcomes == [None] * 5, f"the writer and the mappings end with {outcomes}")
+    def write_backs():
+        return metric(lab, "mount-0", 'catena_mount_call_seconds_count{kind="write"}')
+
+    writer, scans = in_process(write), [in_process(scan, start * PAGE) for start in range(4)]
+    # In a drop the mappings wait, while the kernel writes page after page back at the machine's pace. So once
+    # each mapping has made a pass, drops are limited by their write-backs, and only the rest by time.
+    seconds = 0
+    while seconds < 40 and not writer.has_ended():
+        began, passes, count = time.monotonic(), last_passes(), write_backs()
+        time.sleep(0.02)
+        if len(passes) < 4 or write_backs() == count or last_passes() != passes:
+            seconds += time.monotonic() - began
+    expect(isinstance(writes := writer.outcome(0), int), f"the writer ends with {writes!r}")
+    outcomes = [call.outcome(40) for call in scans]
+    expect(outcomes == [None] * 4, f"the mappings end with {outcomes}")
+    # A drop may be repeated twice.
+    expect(write_backs() <= 3 * writes * size // PAGE, f"{writes} writes took {write_backs()} write-backs")
 
 
 @pytest.mark.parametrize("hidden", [False, True])

@@ -24,6 +24,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    freeze,
     in_thread,
     known_issue,
     libc,
@@ -31,7 +32,6 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.lab import is_stopped
 
 PIDFD_GETFD, PROCESS_MADVISE, PROCESS_MRELEASE = 438, 440, 448
 MADV_PAGEOUT = 21
@@ -194,13 +194,13 @@ def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_proc
     (point := lab.scratch / "point").mkdir()
     mount, old = start_mount(lab, point)
     os.write(descriptor := os.open(point / "file", os.O_RDWR | os.O_CREAT), b"data")
-    os.kill(old, signal.SIGSTOP)
+    freeze(old)
     lab.spawn(lab.binary, "remount", point)
     orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
     assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
     os.close(orders)
     (successor,) = (it for it in running_for(point) if b"=replacement" in read_file(f"/proc/{it}/environ"))
-    os.kill(successor, signal.SIGSTOP)
+    freeze(successor)
     os.kill(old, signal.SIGCONT)
     wait_until(lambda: int((lab.scratch / "pid").read_text()) != old, "the old process has ended")
     mount.kill(signal.SIGKILL)
@@ -225,13 +225,13 @@ def test_an_upgrade_leaves_no_stale_page_and_loses_no_store(lab):
     mappings = [used, idle]
     assert [it.load(0, 1) for it in mappings] == [b"o", b"o"]
     idle.store(0, b"s")
-    os.kill(old, signal.SIGSTOP)
+    freeze(old)
     lab.spawn(lab.binary, "remount", point)
     orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
     assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
     os.close(orders)
     # The successor would drop the pages too. The handover must save the store, and so waits for the servers.
-    os.kill(successor := await_process(point, b"=replacement"), signal.SIGSTOP)
+    freeze(successor := await_process(point, b"=replacement"))
     lab.signal(signal.SIGSTOP, *lab.servers())
     os.kill(old, signal.SIGCONT)
     wait_until(lambda: not has_page(used), "the first drop has begun")
@@ -324,9 +324,9 @@ def test_a_standby_that_was_frozen_starts_no_second_serving_process(lab):
     (point := lab.scratch / "point").mkdir()
     mount, old = start_mount(lab, point)
     os.write(descriptor := os.open(point / "file", os.O_RDWR | os.O_CREAT), b"data")
-    os.kill(old, signal.SIGSTOP)
+    freeze(old)
     lab.spawn(lab.binary, "remount", point)
-    os.kill(standby := await_process(point, b"=standby"), signal.SIGSTOP)
+    freeze(standby := await_process(point, b"=standby"))
     guard = await_process(point, b"CATENA_GUARD=")
     orders = checked(libc.syscall(PIDFD_GETFD, os.pidfd_open(old), 0, 0))
     assert select.select([orders], [], [], 60)[0], "the old process is not ordered to hand over"
@@ -338,8 +338,7 @@ def test_a_standby_that_was_frozen_starts_no_second_serving_process(lab):
 
     serving = int((lab.scratch / "pid").read_text())
     (supervisor,) = map(int, re.findall(r"process (\d+) is now the mount's supervisor", mount.output()))
-    os.kill(serving, signal.SIGSTOP)
-    wait_until(lambda: is_stopped(serving), "the serving process has stopped")
+    freeze(serving)
     os.kill(supervisor, signal.SIGKILL)
     wait_until(lambda: supervisor not in running_for(point), "the supervisor has died")
     os.kill(standby, signal.SIGCONT)
@@ -389,7 +388,7 @@ def test_a_request_to_stop_outlives_the_supervisor(lab):
     lab.up(mounts=1)
     (point := lab.scratch / "point").mkdir()
     mount, serving = start_mount(lab, point)
-    mount.kill(signal.SIGSTOP)
+    freeze(mount.pid)
     os.kill(serving, signal.SIGTERM)
     assert not mount.has_ended(0.5)
     mount.kill(signal.SIGKILL)

@@ -87,14 +87,14 @@ def test_an_old_copy_of_etcd_is_refused_when_every_host_has_died_and_can_be_rest
     save_for_the_drives(lab, "new", b"new")
     store = lab.flag("meta-0", "--store")
     lab.kill(*ETCD, *LEADERS, *MOUNTS)
+    lab.forget_logs(*METAS)
     lab.power_cut(*lab.servers())
     lab.roll_back(*ETCD)
     start(lab, *ETCD, *LEADERS)
     # The drives are the only witnesses, and they are the last to return.
     wait_until(lambda: lab.status(), "a manager leads")
     start(lab, *lab.servers())
-    expect(is_refused(lab), "the old copy is served")
-    expect(all(lab.log(meta).count("leading") <= 1 for meta in METAS), "it was served for a moment")
+    expect_refusal_before_serving(lab)
 
     backup = lab.scratch / "backup"
     lab.catena("backup", "--from-store", store, "--to", backup)
@@ -117,6 +117,7 @@ def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
     time.sleep(1)
     command = lab.command_line("etcd-2")
     lab.kill(*ETCD, *METAS, *mounts)
+    lab.forget_logs(*METAS)
     lab.roll_back(*members)
     if not drives_know:
         start(lab, *lab.servers())
@@ -143,9 +144,14 @@ def test_a_host_that_returns_late_shows_the_loss_however_far_the_old_copy_has_co
     expect(is_refused(lab), "the old copy is served")
 
 
+def has_led(lab):
+    """Since `forget_logs`. Before that, a slow disk may have caused any number of failovers."""
+    return any("leading" in lab.log(meta) for meta in METAS)
+
+
 def expect_refusal_before_serving(lab):
     expect(is_refused(lab), "the old copy is served")
-    expect(sum(lab.log(meta).count("leading") for meta in METAS) == 1, "it was served for a moment")
+    expect(not has_led(lab), "it was served for a moment")
 
 
 def test_the_drives_show_that_etcd_has_lost_its_last_write_when_every_host_has_died(lab):
@@ -167,7 +173,7 @@ def test_meta_waits_after_a_power_cut_for_the_drives_that_may_know_of_the_last_w
     first, others = make_one_server_no_witness(lab)
     start(lab, *ETCD, *LEADERS, first)
     expect(eventually(lambda: "waiting for storage servers" in lab.log("meta-0")), "meta does not wait")
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     start(lab, *others)
     expect_refusal_before_serving(lab)
 
@@ -177,7 +183,7 @@ def test_meta_keeps_waiting_for_witnesses_when_the_manager_changes(lab):
     first, _ = make_one_server_no_witness(lab)
     before = {meta: len(lab.log(meta)) for meta in METAS}
     start(lab, *ETCD, *LEADERS, first)
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     lab.kill(*MANAGERS)
     start(lab, *MANAGERS)
     has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), 15)
@@ -196,7 +202,7 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
         expect(not has_stood_by, f"meta stops waiting {when}")
 
     start(lab, *ETCD, *LEADERS, first)
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     lab.power_cut(first)
     expect_wait(20, "when the survivor loses power again")
     lab.kill(*MANAGERS)
@@ -205,7 +211,7 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
     lab.kill(*METAS)
     start(lab, *METAS)
     expect_wait(8, "when it restarts")
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven again")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven again")
     (warning,) = [it for it in lab.status()["warnings"] if "no meta server leads" in it]
     expect(all(it in warning for it in [*others, "catena trust --drives-are-current"]), warning)
     start(lab, *others)
@@ -213,13 +219,12 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
 
 
 def test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too(lab):
-    lab.up("--etcd")
-    write_file(lab.path(0, "old"), b"old")
-    wait_until(lambda: all("standing by" in lab.log(it) for it in METAS), "both have loaded")
-    standby, leader = sorted(METAS, key=lambda it: "leading" in lab.log(it))
+    up_with_a_standby(lab)
     stop_the_drives_learning(lab)
+    standby, leader = standby_and_leader(lab)
     # It reads the log ten times a second, and so misses the last change.
     lab.signal(signal.SIGSTOP, standby)
+    lab.forget_logs(standby)
     lab.copy_disks(*ETCD)
     os.mkdir(lab.path(0, "new"))
     lab.kill(*ETCD, leader, *MOUNTS)
@@ -228,7 +233,7 @@ def test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too(l
     lab.roll_back(*ETCD)
     time.sleep(4)  # No machine reboots faster.
     start(lab, *ETCD, *MANAGERS, first)
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     expect(not eventually(lambda: "leading" in lab.log(standby), 3), "the standby does not wait")
     start(lab, *others)
     has_exited = eventually(lambda: not lab.is_running(standby))
@@ -335,15 +340,12 @@ def serves_without(lab, count):
     # On a busy machine, meta passes over a server that is slow.
     eventually(lambda: len(recorded().items() - before.items()) >= 3, 2)
     lab.kill(*ETCD, *METAS, *MOUNTS)
+    lab.forget_logs(*METAS)
     lab.power_cut(*[server for server, _ in sorted(recorded().items() - before.items())][:count])
     lab.roll_back(*ETCD)
     start(lab, *ETCD, *LEADERS)
-    eventually(lambda: terms_led(lab) > 1 or not any(map(lab.is_running, METAS)))
-    return terms_led(lab) > 1
-
-
-def terms_led(lab):
-    return sum(lab.log(meta).count("leading") for meta in METAS)
+    eventually(lambda: has_led(lab) or not any(map(lab.is_running, METAS)))
+    return has_led(lab)
 
 
 def test_an_old_copy_is_refused_while_two_witnesses_are_away_and_their_chains_serve(lab):
@@ -379,7 +381,7 @@ def test_meta_waits_for_two_late_servers_of_many_before_their_chains_are_found_u
     start(lab, early[0])
     time.sleep(1)
     start(lab, *early[1:])
-    wait_until(lambda: lab.status()["unproven"], "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     has_stood_by = eventually(lambda: any("standing by" in lab.log(it)[before[it] :] for it in METAS), 3)
     expect(not has_stood_by, "meta does not wait")
     start(lab, one, other)
@@ -391,8 +393,8 @@ def test_a_meta_server_that_starts_beside_a_leader_can_take_over_while_chains_ar
     first, *_ = lab.servers()
     lab.power_cut(*lab.servers())
     start(lab, first)
-    wait_until(lambda: lab.status()["unproven"], "the chains wait for two servers")
-    leader, standby = METAS
+    wait_until(lambda: lab.status().get("unproven"), "the chains wait for two servers")
+    standby, leader = standby_and_leader(lab)
     lab.kill(standby)
     os.mkdir(lab.path(0, "old"))
     before = len(lab.log(standby))
@@ -414,7 +416,7 @@ def test_meta_does_not_wait_after_a_power_cut_for_a_drive_that_failed_long_befor
     lab.kill("meta-0")
     lab.power_cut(*survivors, dies_in_the_cut)
     start(lab, *survivors)
-    wait_until(lambda: lab.status()["unproven"], "chains wait for the server that died")
+    wait_until(lambda: lab.status().get("unproven"), "chains wait for the server that died")
     start(lab, "meta-0")
     made = attempt(os.mkdir, lab.path(0, "new"))
     expect(made is None, f"though only one witness can be missing, mkdir gives {made!r}")
@@ -424,7 +426,7 @@ def test_a_drive_that_returns_late_shows_the_loss_however_far_the_old_copy_has_c
     lose_the_last_write(lab, ETCD, mounts=MOUNTS, drives_know=True)
     first, others = make_one_server_no_witness(lab)
     start(lab, *ETCD, *LEADERS, first)
-    wait_until(lambda: (lab.status() or {}).get("unproven"), "the chains are unproven")
+    wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
     lab.admin("trust", "--drives-are-current")
     start(lab, "mount-1")
     for number in range(20):

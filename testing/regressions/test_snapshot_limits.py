@@ -4,8 +4,10 @@ import contextlib
 import json
 import os
 import re
+import signal
 import time
 import urllib.request
+from datetime import datetime
 
 import pytest
 from harness import MIB, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
@@ -71,12 +73,19 @@ def test_a_schedule_goes_on_after_all_hosts_have_died(lab):
             return sum(map(int, re.findall(r"(?m)^catena_volume_snapshots\b.* (\d+)$", text)))
         return 0
 
-    # A host dies as a writer, whom the next snapshot must wait for. An earlier one would end its lease.
-    wait_until(lambda: 1 < time.time() % 10 < 4, "no snapshot is due soon")
-    descriptor = os.open(tree / "file", os.O_WRONLY)
-    os.write(descriptor, b"more")
-    os.fsync(descriptor)
-    lab.kill("mount-0", "mount-1", "mount-2", "meta-0")
+    descriptor, nodes = os.open(tree / "file", os.O_WRONLY), ["mount-0", "mount-1", "mount-2", "meta-0"]
+
+    def stops_as_a_writer():
+        """The next snapshot must wait for this host. One that came first would have ended its lease."""
+        lab.signal(signal.SIGCONT, *nodes)
+        (schedule,) = json.loads(lab.catena("snapshot", "schedule", tree, "--json").stdout)
+        os.write(descriptor, b"more")
+        os.fsync(descriptor)
+        lab.signal(signal.SIGSTOP, *nodes)
+        return time.time() < datetime.fromisoformat(schedule["due"]).timestamp()
+
+    wait_until(stops_as_a_writer, "the nodes stop between a write and the next snapshot")
+    lab.kill(*nodes)
     lab.do("start", "meta-0")
     before = wait_until(count, "meta has loaded the volume")
     expect(eventually(lambda: count() > before, 22), "the schedule has taken no snapshot for 22 s")

@@ -2,7 +2,7 @@
 
 from .calls import HUNG, Killed, attempt, eventually, in_process, in_thread, wait_until
 from .files import CHUNK, KIB, MIB, PAGE, AsyncIo, Mapping, checked, libc, read_file, write_file
-from .lab import Lab, calls_in_progress
+from .lab import Lab, calls_in_progress, freeze, metric
 from .verdicts import BrokenPromise, expect, known_issue, summary
 
 __all__ = [
@@ -21,10 +21,12 @@ __all__ = [
     "checked",
     "eventually",
     "expect",
+    "freeze",
     "in_process",
     "in_thread",
     "known_issue",
     "libc",
+    "metric",
     "read_file",
     "summary",
     "wait_until",

@@ -23,6 +23,7 @@ class Lab:
         self.scratch = scratch
         self.directory = scratch / "lab"
         self.binary = scratch / "catena"
+        self._forgotten = {}
 
     def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64, hidden_callers=False):
         """Starts a new cluster. With `hidden_callers`, the mounts see every caller as thread 0."""
@@ -123,7 +124,13 @@ class Lab:
         return words[words.index(name) + 1]
 
     def log(self, node):
-        return (self.directory / "log" / f"{node}.log").read_text(errors="replace")
+        text = (self.directory / "log" / f"{node}.log").read_text(errors="replace")
+        return text[self._forgotten.get(node, 0) :]
+
+    def forget_logs(self, *nodes):
+        """From now on, `log` leaves out what the nodes have logged so far."""
+        for node in nodes:
+            self._forgotten[node] = self._forgotten.get(node, 0) + len(self.log(node))
 
     def status(self):
         """`catena status --json`, or an empty dictionary if no manager answers."""
@@ -153,11 +160,10 @@ class Lab:
     def signal(self, number, *nodes):
         """Signals the nodes at almost one moment. For a mount, it reaches only the serving process."""
         pids = [self.pid(node) for node in nodes]
+        if number == signal.SIGSTOP:
+            return freeze(*pids)
         for pid in pids:
             os.kill(pid, number)
-        # A process's other threads go on serving until one of them has had a core to take the signal on.
-        if number == signal.SIGSTOP:
-            wait_until(lambda: all(map(is_stopped, pids)), f"{nodes} have stopped")
 
     def kill(self, *nodes):
         """Kills the nodes so that none of them sees another die."""
@@ -203,10 +209,21 @@ class Lab:
             os.fsync(file.fileno())
 
 
-def calls_in_progress(lab, mount):
-    with urllib.request.urlopen(f"http://{lab.flag(mount, '--metrics-listen')}/metrics", timeout=30) as reply:
+def metric(lab, node, name):
+    with urllib.request.urlopen(f"http://{lab.flag(node, '--metrics-listen')}/metrics", timeout=30) as reply:
         lines = reply.read().decode().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("catena_mount_calls "))
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+
+
+def calls_in_progress(lab, mount):
+    return metric(lab, mount, "catena_mount_calls")
+
+
+def freeze(*pids):
+    """Sends `SIGSTOP` and waits, since a process's threads go on until one has had a core to take it on."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_stopped, pids)), f"the processes {pids} have stopped")
 
 
 def is_stopped(pid):

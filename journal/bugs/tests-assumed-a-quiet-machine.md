@@ -1,0 +1,18 @@
+# Some tests assumed a quiet machine
+
+**Status:** fixed. **Kind:** faulty test. **Area:** other.
+
+**How it showed.** With 15 runnable threads for each core, `test_a_mapping_and_another_hosts_writes_both_make_progress[stores]` failed in every run.
+The other faults were found by reading, and the first of them was then shown by adding a failover to the set-up.
+
+**Cause.** That test gave 100 writes 40 s. Each waits while the kernel writes back up to 2,048 pages, one after another, so the limit measured how quickly the machine wakes a thread. Besides:
+
+- The tests of old copies of etcd counted every term in which a meta server had led, so a failover during their set-up passed for serving the old copy.
+- They also failed if no manager led within the 5 s for which one `catena status` waits.
+- The tests of remounts sent `SIGSTOP`, and went on before the process had stopped.
+- The expected failure of a schedule had 6 s by the clock to kill the hosts, and could pass if it took longer.
+
+**Fix.** The first test now limits drops by the number of their write-backs. It keeps its 40 s for all other time, and for the mappings' first pass.
+The others look only at what was logged after the power cut, or wait for the condition that they had assumed.
+
+**Test.** Those tests, in `testing/regressions/test_mapped_stores.py`, `testing/regressions/test_old_stores.py`, `testing/regressions/test_mount_recovery.py` and `testing/regressions/test_snapshot_limits.py`.
