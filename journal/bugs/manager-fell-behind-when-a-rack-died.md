@@ -9,10 +9,13 @@ and a meta server logged that it was waiting for a manager. It happened once. Th
 After a rack's death, each of 3,000 hosts reports the dead servers every second, whether or not its last report was answered. Each page of the table also waited
 for the whole queue, one page after another. This cause is inferred from the logs and the code. On a starved machine, we then measured 1,370 requests in that queue, and waits of 0.45 s.
 
-**Fix.** There are 251 queues, and a caller's address chooses one. Pages and the status, which are built one at a time anyway, wait in none.
+**Fix.** There were then 251 queues, and a caller's address chose one. Pages and the status, which are built one at a time anyway, wait in none.
 We first tried no queue at all, but one client's flood then made the manager lose its term in four runs of four. With these queues it did so in none of three.
+
+That was not enough for clients that share an address, as the fleet's do. On a starved machine they still gave up connecting after 30 s.
+So each address now has 17 queues, and the caller's port chooses one.
 **The fix has not been through a run at full size.** Later attempts, on a machine that was short of processor time, ended before the first fault.
 
-**Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all.
+**Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all. One host's flood can take 17 queues.
 
 **Test.** `a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts` in `crates/manager/src/tests.rs`.

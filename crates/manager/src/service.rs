@@ -36,6 +36,8 @@ const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
 /// Hosts share these by their addresses.
 const REQUEST_QUEUES: usize = 251;
+/// The clients at one address share these by their ports. There may be thousands, as behind a gateway.
+const QUEUES_PER_HOST: usize = 17;
 /// A whole rack may be partitioned, and its hosts must not hide the other warnings.
 const MAX_HOSTS_NAMED: usize = 8;
 
@@ -49,9 +51,9 @@ pub struct Service {
     unreachable: Reports,
     partitioned_hosts: PartitionedHosts,
     statuses: Cached<Option<Status>>,
-    /// Everything but a heartbeat waits in its host's queue first, so a heartbeat finds at most one request of each queue
-    /// ahead. A queue passes one request for each turn of the scheduler, so one for all hosts would fall behind for good.
-    request_queues: [tokio::sync::Mutex<()>; REQUEST_QUEUES],
+    /// Everything but a heartbeat waits in one of its host's queues first, so a heartbeat finds at most one request of each
+    /// queue ahead. A queue passes one request for each turn of the scheduler, so one for all would fall behind for good.
+    request_queues: Vec<[tokio::sync::Mutex<()>; QUEUES_PER_HOST]>,
     /// When the pages that have been handed out will all have left, at their rate.
     pages_sent_at: tokio::sync::Mutex<Instant>,
 }
@@ -164,7 +166,7 @@ impl Service {
             unreachable: Reports::default(),
             partitioned_hosts: PartitionedHosts::default(),
             statuses: Cached::default(),
-            request_queues: std::array::from_fn(|_| tokio::sync::Mutex::default()),
+            request_queues: std::iter::repeat_with(Default::default).take(REQUEST_QUEUES).collect(),
             pages_sent_at: Instant::now().into(),
         }
     }
@@ -188,7 +190,8 @@ impl Service {
             IpAddr::V4(address) => u128::from(address.to_bits()),
             IpAddr::V6(address) => address.to_bits(),
         };
-        let _guard = self.request_queues[(host % REQUEST_QUEUES as u128) as usize].lock().await;
+        let queues = &self.request_queues[(host % REQUEST_QUEUES as u128) as usize];
+        let _guard = queues[usize::from(peer.address.port()) % QUEUES_PER_HOST].lock().await;
         self.leadership.while_leading(act)
     }
 

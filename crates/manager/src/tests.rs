@@ -163,27 +163,30 @@ async fn a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hos
         Ok(())
     }));
     let service = told.await.unwrap();
-    let report = |number: u8| {
-        let host = Peer { address: ([10, 0, 0, number], 7000).into(), ..host };
+    let report_from = |number: u8, port: u16| {
+        let host = Peer { address: ([10, 0, 0, number], port).into(), ..host };
         let call = service.clone().call(host, Request::UnreachableStorage(Vec::new()));
         std::thread::spawn(|| std::pin::pin!(call).poll(&mut Context::from_waker(Waker::noop())).is_ready())
     };
+    let report = |number| report_from(number, 7000);
     let report_while_planning = || {
         let (others, flood) = ([1, 2, 3, 4, 5, 6, 7, 8].map(report), [9; 8].map(report));
+        let behind_a_gateway = [7000, 7002, 7004, 7006].map(|port| report_from(10, port));
         let deadline = Instant::now() + TIMEOUT;
         while flood.iter().filter(|it| it.is_finished()).count() < 7 && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
         }
         std::thread::sleep(Duration::from_millis(100));
-        (others, flood)
+        (others, flood, behind_a_gateway)
     };
-    let (others, flood) = loop {
+    let (others, flood, behind_a_gateway) = loop {
         match service.leadership.while_leading(|_, _| report_while_planning()) {
             Some(reports) => break reports,
             None => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     };
     assert_eq!(others.map(|report| report.join().unwrap()), [true; 8]);
+    assert_eq!(behind_a_gateway.map(|report| report.join().unwrap()), [true; 4]);
     assert_eq!(
         flood.map(|report| report.join().unwrap()).iter().filter(|&&is_answered| is_answered).count(),
         1
