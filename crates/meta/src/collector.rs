@@ -4,9 +4,10 @@
 //! The chunks of a large record are looked for on each chain, so that one which a client made up costs no deletions.
 //! The rest are *unreferenced* chunks that no commit ever recorded: the work of a writer that died, a hedged
 //! write that landed late, a deleted file's fences. A sweep finds those by reading the chains' indexes: at
-//! once for a file whose writer was lost, and slowly for the whole volume.
+//! once for a file whose writer was lost, and slowly for the whole volume. A chain on which the first kind fails
+//! gets the second kind as soon as it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 use catena_chunk_client::{Deadline, Error};
 use catena_types::{ChainId, ChunkId, Epoch, InodeId, Place};
 use catena_wire::meta::VolumeId;
+use parking_lot::Mutex;
 
 use crate::term::Term;
 use crate::tree::Garbage;
@@ -37,8 +39,9 @@ const SWEEP_PAUSE_PER_CHUNK: Duration = Duration::from_micros(10);
 
 /// The threads end with the term.
 pub fn start(term: &Arc<Term>, volume: VolumeId) -> io::Result<()> {
+    let unswept = Arc::default();
     let spawn = |name: &str, job: fn(&Collector)| {
-        let collector = Collector { term: term.clone(), volume };
+        let collector = Collector { term: term.clone(), volume, unswept: Arc::clone(&unswept) };
         Builder::new().name(name.into()).spawn(move || job(&collector)).map(drop)
     };
     spawn("collect", Collector::delete_listed)?;
@@ -49,6 +52,8 @@ pub fn start(term: &Arc<Term>, volume: VolumeId) -> io::Result<()> {
 struct Collector {
     term: Arc<Term>,
     volume: VolumeId,
+    /// The chains on which a file's sweep has failed, and no sweep of the volume has succeeded since.
+    unswept: Arc<Mutex<BTreeSet<ChainId>>>,
 }
 
 impl Collector {
@@ -116,7 +121,11 @@ impl Collector {
                 self.term.with_volume(Volume::trim_dirty_tails);
             }
             for inode in self.term.with_volume(|volume| volume.take_files_to_sweep()) {
-                in_parallel(&self.chains(), THREADS, |&chain| self.sweep(chain, inode..=inode));
+                in_parallel(&self.chains(), THREADS, |&chain| {
+                    if !self.sweep(chain, inode..=inode) {
+                        self.unswept.lock().insert(chain);
+                    }
+                });
             }
         }
     }
@@ -125,32 +134,41 @@ impl Collector {
         let inodes = self.volume.root()..=self.volume.last_inode();
         let mut due = Instant::now() + FIRST_SWEEP_AFTER;
         while self.pause(OVERFULL_SWEEP_INTERVAL) {
-            if Instant::now() >= due || self.term.is_overfull.load(Ordering::Relaxed) {
-                self.chains().into_iter().for_each(|chain| self.sweep(chain, inodes.clone()));
+            let is_due = Instant::now() >= due || self.term.is_overfull.load(Ordering::Relaxed);
+            let unswept = std::mem::take(&mut *self.unswept.lock());
+            for chain in self.chains().into_iter().filter(|chain| is_due || unswept.contains(chain)) {
+                let is_swept = self.can_delete_from(chain) && self.sweep(chain, inodes.clone());
+                if !is_swept && unswept.contains(&chain) {
+                    self.unswept.lock().insert(chain);
+                }
+            }
+            if is_due {
                 due = Instant::now() + SWEEP_INTERVAL;
             }
         }
     }
 
-    /// Deletes the unreferenced chunks of `inodes` on one chain. After a failure, the next sweep of the
-    /// volume finds the rest.
-    fn sweep(&self, chain: ChainId, inodes: RangeInclusive<InodeId>) {
+    /// Deletes the unreferenced chunks of `inodes` on one chain. Returns whether nothing failed.
+    fn sweep(&self, chain: ChainId, inodes: RangeInclusive<InodeId>) -> bool {
+        let mut is_complete = true;
         // No chunk has generation zero.
         let mut after = Some(ChunkId { inode: *inodes.start(), generation: 0, index: 0 });
         while after.is_some_and(|chunk| inodes.contains(&chunk.inode)) && !self.term.has_ended() {
             let Ok(mut found) =
                 self.term.chunks.list(chain, after, PAGE_CHUNKS as u32, Deadline::within(TIMEOUT))
             else {
-                return;
+                return false;
             };
             after = found.last().copied();
             sleep(SWEEP_PAUSE_PER_CHUNK * found.len() as u32);
             self.term.with_volume(|volume| found.retain(|&chunk| volume.is_garbage(chain, chunk)));
             if !found.is_empty() && self.term.confirm() {
                 tracing::debug!(%chain, chunks = found.len(), "deleting chunks that no file names");
-                in_parallel(&found, THREADS, |&chunk| self.delete(chain, chunk));
+                is_complete &=
+                    !in_parallel(&found, THREADS, |&chunk| self.delete(chain, chunk)).contains(&false);
             }
         }
+        is_complete
     }
 
     fn can_delete_from(&self, chain: ChainId) -> bool {

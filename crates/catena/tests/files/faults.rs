@@ -1,7 +1,8 @@
 //! Servers and hosts that die, freeze, fill up or are cut off.
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::thread::spawn;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
 
 use catena_client::{
     Client, Config, KernelOffset, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT,
@@ -411,6 +412,25 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     let chains = Chains::of(&cluster);
     eventually("the space comes back", || chains.chunks_of(file.inode).is_empty());
     store(&client, "again", &pattern(2, 8 * CHUNK));
+}
+
+#[test]
+fn a_dead_hosts_unsynced_chunks_are_freed_although_their_server_was_frozen_during_the_sweep() {
+    let cluster = Cluster::with(Options { servers: Some(1), drives: Some(1), ..Options::default() });
+    let (chains, other, server) = (Chains::of(&cluster), cluster.client(), Kind::Storage.node(0));
+    // Lets the first sweep of the whole volume pass. The next is five minutes later.
+    sleep(Duration::from_secs(24));
+    let file = File::open(&cluster.client(), "unsynced");
+    let inode = file.inode;
+    file.write(0, &pattern(1, 4 * CHUNK));
+    eventually("a chunk is stored", || !chains.chunks_of(inode).is_empty());
+    drop(file);
+
+    cluster.pause(server).unwrap();
+    other.unlink(ROOT, b"unsynced").unwrap();
+    sleep(Duration::from_secs(8));
+    cluster.resume(server).unwrap();
+    eventually("the space comes back", || chains.chunks_of(inode).is_empty());
 }
 
 pub const WHOLE_FILE: Lock =
