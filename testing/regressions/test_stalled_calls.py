@@ -97,21 +97,30 @@ def test_a_stalled_slice_leaves_other_files_alone(lab):
     lab.up()
     write_file(lab.path(1, "other"), b"")
     os.stat(lab.path(0, "other"))
-    reader = os.open(lab.path(1, "checkpoint"), os.O_CREAT | os.O_RDWR)
-    os.pwrite(reader, b"header", 0)
-    writer = os.open(lab.path(0, "checkpoint"), os.O_RDWR)
-    os.pwrite(writer, bytes(CHUNK), 10 * CHUNK)
-    lab.each("pause", *lab.servers())
     offsets = [index * CHUNK for index in range(11, 19)]
-    for offset in offsets:
-        os.pwrite(writer, b"s" * CHUNK, offset)
+    # The file is shared for only a second after the header. A host that needs longer waits for the drives.
+    for trial in range(5):
+        reader = os.open(lab.path(1, f"checkpoint-{trial}"), os.O_CREAT | os.O_RDWR)
+        os.pwrite(reader, b"header", 0)
+        writer = os.open(lab.path(0, f"checkpoint-{trial}"), os.O_RDWR)
+        os.pwrite(writer, bytes(CHUNK), 10 * CHUNK)
+        lab.signal(signal.SIGSTOP, *lab.servers())
+        writes = in_thread(lambda writer=writer: [os.pwrite(writer, b"s" * CHUNK, it) for it in offsets])
+        if writes.has_ended(10):
+            break
+        lab.signal(signal.SIGCONT, *lab.servers())
+        writes.result()
+        assert lab.becomes_healthy()
+    else:
+        raise AssertionError("the slice is never buffered")
+    writes.result()
     reads = [in_thread(os.pread, reader, 1, offset) for offset in offsets]
 
     grows = eventually(lambda: len(os.listdir(f"/proc/{lab.pid('mount-0')}/task")) > 500, 8)
     expect(not grows, "the writer's mount has over 500 threads")
     renamed = attempt(os.rename, lab.path(1, "other"), lab.path(1, "renamed"))
     expect(renamed is None, f"the rename of another file gives {renamed!r}")
-    lab.each("resume", *lab.servers())
+    lab.signal(signal.SIGCONT, *lab.servers())
     expect(all(read.outcome() == b"s" for read in reads), "the reads do not find the slice")
 
 
