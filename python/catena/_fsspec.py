@@ -136,13 +136,13 @@ class CatenaFileSystem(AbstractFileSystem):
         for each in reversed(self._expand(path, maxdepth)):
             self._remove(each, depth)
 
-    def _remove(self, path: str, depth: int, levels: int = 0) -> None:
-        """`levels` is how far `path` lies below the top of the removal."""
+    def _remove(self, path: str, depth: int, levels: int = 0, copied: stat_result | None = None) -> None:
+        """`levels` is how far `path` lies below the top of the removal. It must still match `copied`."""
         is_directory = self._kind(path, follow=False) == stat.S_IFDIR
         for name in self.client.listdir(path) if is_directory and depth else ():
             with suppress(FileNotFoundError):
                 self._remove(posixpath.join(path, name), depth - 1, levels + 1)
-        self.client._session().remove(path, is_directory, levels)
+        self.client._session().remove(path, is_directory, levels, copied)
 
     def _expand(self, paths: Path | Iterable[Path], maxdepth: int | None = None) -> list[str]:
         """As `expand_path`, except that a name which exists is never taken for a pattern."""
@@ -206,9 +206,10 @@ class CatenaFileSystem(AbstractFileSystem):
                 raise
             # Only what was copied is removed, so a file that has appeared or changed meanwhile is not lost.
             for path, copied in self._copy_tree(source, target):
+                # Meta compares again as it removes, unless it runs the previous release.
                 if _version(self.client.stat(path, follow_symlinks=False)) != _version(copied):
                     raise OSError(errno.EBUSY, "it changed while it was being moved", path) from None
-                self._remove(path, depth=0)
+                self._remove(path, depth=0, copied=copied)
 
     def _copy_tree(self, source: str, target: str) -> list[tuple[str, stat_result]]:
         """Returns what it has copied, as it was before, and each directory after its contents.

@@ -5,8 +5,9 @@
 
 use catena_client::{
     AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Kind, NewTime, OpenOptions, ROOT,
-    RenameMode, Result, Schedule, SnapshotInfo,
+    RenameMode, Requester, Result, Schedule, SnapshotInfo,
 };
+use catena_wire::meta::Copied;
 use rustix::io::Errno;
 
 use crate::backend::Backend;
@@ -137,7 +138,13 @@ impl<'a> Paths<'a> {
 
     /// The nearest `levels` directories of the path must not be links. Whoever can write in a tree could otherwise
     /// lead its removal into another tree.
-    pub fn remove(&self, path: &[u8], is_directory: bool, levels: usize) -> Result<()> {
+    pub fn remove(
+        &self,
+        path: &[u8],
+        is_directory: bool,
+        levels: usize,
+        copied: Option<Copied>,
+    ) -> Result<()> {
         let entry = self.walk(path, false)?;
         if entry.names_after_link <= levels {
             return Err(Errno::NOTDIR.into());
@@ -145,7 +152,7 @@ impl<'a> Paths<'a> {
             return Err(if is_directory { Errno::INVAL } else { Errno::ISDIR }.into());
         }
         self.identity.check_may_remove(&entry.directory, &entry.existing()?)?;
-        let by = self.identity.requester();
+        let by = Requester { copied: copied.map(Box::new), ..self.identity.requester() };
         self.backend.client()?.remove_as(by, entry.directory.inode, &entry.name, is_directory)
     }
 

@@ -20,7 +20,7 @@ use crate::call::{call, detached, os_error};
 use crate::handle::Handle;
 use crate::paths::{Opening, Paths};
 use crate::process::LocalClient;
-use crate::status::Status;
+use crate::status::{self, Status};
 
 /// Each `stat` of a name that is not cached is a round trip, and little else.
 const STAT_THREADS: usize = 16;
@@ -152,8 +152,18 @@ impl Session {
         self.by_path(python, &path, |paths, path| paths.mkdir(path, mode))
     }
 
-    fn remove(&self, python: Python<'_>, path: OsString, is_directory: bool, levels: usize) -> PyResult<()> {
-        self.by_path(python, &path, |paths, path| paths.remove(path, is_directory, levels))
+    /// With `copied`, a `stat_result`, it gives `EBUSY` if the name leads to anything else by now.
+    #[pyo3(signature = (path, is_directory, levels, copied = None))]
+    fn remove(
+        &self,
+        python: Python<'_>,
+        path: OsString,
+        is_directory: bool,
+        levels: usize,
+        copied: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<()> {
+        let copied = copied.map(status::as_copied).transpose()?;
+        self.by_path(python, &path, |paths, path| paths.remove(path, is_directory, levels, copied))
     }
 
     fn rename(&self, python: Python<'_>, source: OsString, target: OsString, replace: bool) -> PyResult<()> {

@@ -2,8 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use catena_client::Attributes;
+use catena_client::{Attributes, InodeId};
 use catena_types::CHUNK_BYTES;
+use catena_wire::meta::{Copied, Timestamp};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyType};
@@ -35,6 +36,22 @@ impl<'py> IntoPyObject<'py> for Status {
         let listed = (mode, inode.inode.0, 0, links, uid, gid, size, accessed, modified, changed);
         STAT_RESULT.import(python, "os", "stat_result")?.call1((listed, named))
     }
+}
+
+/// What meta compares with a `stat_result`, before it removes the source of a move.
+pub fn as_copied(status: &Bound<'_, PyAny>) -> PyResult<Copied> {
+    let (mode, time_ns): (u32, i128) =
+        (status.getattr("st_mode")?.extract()?, status.getattr("st_mtime_ns")?.extract()?);
+    let modified = Timestamp {
+        seconds: time_ns.div_euclid(NANOSECONDS) as i64,
+        nanoseconds: time_ns.rem_euclid(NANOSECONDS) as u32,
+    };
+    let contents = (status.getattr("st_size")?.extract()?, modified);
+    Ok(Copied {
+        inode: InodeId(status.getattr("st_ino")?.extract()?),
+        permissions: (mode & 0o7777) as u16,
+        contents: (mode & libc::S_IFMT != libc::S_IFDIR).then_some(contents),
+    })
 }
 
 fn since_epoch_ns(time: SystemTime) -> i128 {

@@ -154,7 +154,6 @@ def test_a_move_between_volumes_fails_until_a_sync_has_reported_the_loss(lab):
     expect(found == [errno.EIO] * 3 + [None], f"two moves, a sync and a move give {found}")
 
 
-@known_issue("fsspec-move-loses-files")
 def test_a_move_between_volumes_keeps_a_change_that_comes_just_before_the_removal(lab):
     lab.up("--volumes=2", servers=1, mounts=1)
     write_file(lab.path(0, "latest"), b"old")
@@ -171,6 +170,29 @@ def test_a_move_between_volumes_keeps_a_change_that_comes_just_before_the_remova
     assert outcome is None or outcome.errno == errno.EBUSY
     found = [attempt(read_file, lab.path(0, name)) for name in ("latest", "volume-1/latest")]
     expect(b"new" in found, f"the source and the target hold {found}")
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["overwrite", "append"])
+@pytest.mark.parametrize("writers", [1, 2])
+def test_a_move_between_volumes_keeps_an_unsynced_write_just_before_the_removal(lab, flags, writers):
+    lab.up("--volumes=2", servers=1)
+    write_file(lab.path(0, "latest"), b"old")
+    descriptors = [os.open(path, os.O_WRONLY | flags) for path in lab.paths("latest")[:writers]]
+    system = lab.package().CatenaFileSystem()
+    remove = system._remove
+
+    def write_and_remove(*arguments, **options):
+        os.write(descriptors[0], b"new")
+        remove(*arguments, **options)
+
+    system._remove = write_and_remove
+    outcome = attempt(system.mv, "/latest", "/volume-1/latest", seconds=60)
+    expect(getattr(outcome, "errno", None) == errno.EBUSY, f"the move gives {outcome!r}")
+    assert read_file(lab.path(1, "latest")).endswith(b"new")
+    # The descriptors are still open, but idle.
+    system._remove = remove
+    system.mv("/latest", "/volume-1/latest")
+    assert read_file(lab.path(1, "volume-1/latest")).endswith(b"new") and not system.exists("/latest")
 
 
 @pytest.mark.parametrize("call", ["overwrite", "slice"])

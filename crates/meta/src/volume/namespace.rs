@@ -4,8 +4,8 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Created, Entry, Error, Found, InodeInfo, Kind, LeaseMode, Listing, MAX_NAME_BYTES, MAX_TARGET_BYTES,
-    Name, NewInode, Ownership, RenameMode, Reply, Requester, VolumeId, Want,
+    Copied, Created, Entry, Error, Found, InodeInfo, Kind, LeaseMode, Listing, MAX_NAME_BYTES,
+    MAX_TARGET_BYTES, Name, NewInode, Ownership, RenameMode, Reply, Requester, VolumeId, Want,
 };
 
 use super::calls::reply;
@@ -309,9 +309,22 @@ impl Volume {
             self.recall_ahead(client, parent, victim.0);
         }
         self.recall_for(&[parent], &[victim.0])?;
+        if let Some(copied) = &by.copied {
+            self.check_unchanged(victim, copied)?;
+        }
         self.set_entry((parent, name), None);
         self.drop_link(victim.0);
         Ok(())
+    }
+
+    fn check_unchanged(&mut self, (inode, kind): (InodeId, Kind), copied: &Copied) -> Attempt {
+        if kind == Kind::File {
+            // Its writers may have changes that they have not published.
+            self.quiesce(inode, None)?;
+        }
+        let Record { permissions, size, modified, .. } = self.tree.inodes[&inode].record;
+        let contents = (kind != Kind::Directory).then_some((size, modified));
+        if *copied == (Copied { inode, permissions, contents }) { Ok(()) } else { Err(Error::Changed.into()) }
     }
 
     /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names

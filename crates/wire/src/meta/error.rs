@@ -193,6 +193,9 @@ pub enum Error {
     /// The lock's holder waits, directly or through others, for a lock that the caller holds.
     #[error("waiting for the lock would deadlock")]
     Deadlock,
+    /// The name does not lead to what [`Requester::copied`](super::Requester::copied) describes.
+    #[error("it changed while it was being moved")]
+    Changed,
 }
 
 impl Error {
@@ -209,7 +212,7 @@ impl Error {
             Self::Invalid | Self::BadSnapshotName | Self::BadSchedule => libc::EINVAL,
             Self::NotPermitted | Self::Sticky | Self::NeedsAdmin | Self::MayNotSnapshot => libc::EPERM,
             Self::CrossVolume | Self::SnapshotCrossesVolumes => libc::EXDEV,
-            Self::VolumeRoot => libc::EBUSY,
+            Self::VolumeRoot | Self::Changed => libc::EBUSY,
             Self::TooManyLinks | Self::TooManySnapshots | Self::TooManySchedules => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,

@@ -3,9 +3,10 @@
 //! A host checks permissions against what its lookups found, but by the time meta acts the names may lead elsewhere.
 //! So meta makes the checks that depend on the inode behind a name. It trusts the host to say who is asking.
 
+use catena_types::InodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Kind;
+use super::{Kind, Timestamp};
 
 /// The user behind a rename or a removal, as far as the host knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,20 @@ pub struct Requester {
     /// The host's kernel takes the name that goes for its file's last. If the file has another, the call gives `Stale`.
     #[serde(default)]
     pub expects_last_link: bool,
+    /// For a removal that ends a move between volumes. If the name leads to anything else by then, the call gives
+    /// `Changed`. The previous release skips this, so the host must have compared too.
+    pub copied: Option<Box<Copied>>,
+}
+
+/// An inode as it was when the requester copied it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    /// The inode that was copied.
+    pub inode: InodeId,
+    /// The low twelve bits of the mode.
+    pub permissions: u16,
+    /// The size and the time of the last modification. `None` for a directory, which the move itself empties.
+    pub contents: Option<(u64, Timestamp)>,
 }
 
 /// All that the checks on a rename or a removal read from an inode.
@@ -52,6 +67,7 @@ impl Requester {
             has_cap_dac_override: uid == 0,
             approved: [None; 2],
             expects_last_link: false,
+            copied: None,
         }
     }
 
