@@ -20,7 +20,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
-| [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
@@ -100,6 +99,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: one text wrapper's error kept the others from being saved at exit](python-one-wrapper-kept-others-from-being-saved.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
+| [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |

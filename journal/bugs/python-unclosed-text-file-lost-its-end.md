@@ -1,6 +1,6 @@
 # Python: a text file that was never closed lost its last writes at exit
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A program wrote to a file in text mode, and ended without closing it. It exited with status 0 and no message, and the file was empty.
 That took only a function as `sys.excepthook`, or one of the program's classes in `typing.List[...]`. The same program saved its text through a mount.
@@ -9,10 +9,10 @@ That took only a function as `sys.excepthook`, or one of the program's classes i
 the package's modules. The write then raised a `TypeError`, which finalisers ignore. Python's own files need no module.
 
 **Fix.** An `atexit` handler flushes each text file and buffer that wraps a file of the package, even after `gc.freeze`. From then on a text file holds nothing back, since other exit handlers may still write.
-
-**What remains.** A write after that handler can still be lost if it goes through an `io.BufferedWriter`, or if a finaliser makes it, as any Python code can fail by then.
+Writes also work after that handler, as those of Python's own files do. `sys.modules` holds only copies of the modules that a write needs, so the interpreter does not empty the originals, and they use no other module to write.
+A file that is finalised during the exit stays open for the buffers around it, and the client syncs it at the very end.
 
 **Cost.** One pass over the process's objects at exit, if it has opened a file for writing.
 
-**Test.** `test_a_process_that_ends_saves_its_writes_and_hands_back_its_leases` in `python/tests/test_processes.py`, in the two cases "after the modules are cleared" and the two that follow them.
-`test_python_saves_what_a_late_exit_handler_writes_to_a_buffer` in `testing/regressions/test_write_guarantees.py` is expected to fail.
+**Test.** `test_a_process_that_ends_saves_its_writes_and_hands_back_its_leases` in `python/tests/test_processes.py`, in the cases with a finaliser or an exit handler, and
+`test_python_saves_what_a_late_exit_handler_writes_to_a_buffer` in `testing/regressions/test_write_guarantees.py`.

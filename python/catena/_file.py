@@ -1,6 +1,9 @@
 """Open files. They keep no bytes of their own, so that every call is as current as one through the mount.
 
 The client under them reads ahead and writes behind, under leases.
+
+A finaliser may write when the interpreter has emptied `os`, `sys` and even `builtins`. So writing, seeking
+and syncing use only names that this module has imported for itself.
 """
 
 from __future__ import annotations
@@ -10,11 +13,13 @@ import errno
 import functools
 import gc
 import io
-import operator
 import os
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from operator import index
+from os import O_ACCMODE, O_APPEND, O_RDONLY, SEEK_CUR, SEEK_END, SEEK_SET
+from sys import is_finalizing, modules
 from types import ModuleType
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
@@ -51,16 +56,16 @@ MARGIN_BYTES = 4 << 10
 _writers: set[ModuleType] = set()
 
 _FLAGS = {
-    "r": os.O_RDONLY,
+    "r": O_RDONLY,
     "w": os.O_WRONLY | os.O_CREAT | os.O_TRUNC,
     "x": os.O_WRONLY | os.O_CREAT | os.O_EXCL,
-    "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
+    "a": os.O_WRONLY | os.O_CREAT | O_APPEND,
 }
 
 
 def as_buffer(memory: Memory) -> Any:
     """Tensors lack the buffer protocol, so they are seen through numpy. Nothing is copied."""
-    torch = sys.modules.get("torch")
+    torch = modules.get("torch")
     if torch is None or not isinstance(memory, torch.Tensor):
         return memory
     if not memory.is_contiguous():
@@ -69,7 +74,7 @@ def as_buffer(memory: Memory) -> Any:
 
 
 def natural(number: int) -> int:
-    if not 0 <= (number := operator.index(number)) < 1 << 63:
+    if not 0 <= (number := index(number)) < 1 << 63:
         raise OSError(errno.EINVAL, f"{number} is no offset or size")
     return number
 
@@ -106,7 +111,7 @@ def _flags_of(mode: str) -> int:
     kind = mode.replace("b", "", 1).replace("+", "", 1)
     if kind not in _FLAGS or "b" not in mode:
         raise ValueError(f"the mode must be rb, wb, xb or ab, with or without a +, and not {mode!r}")
-    return _FLAGS[kind] & ~os.O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
+    return _FLAGS[kind] & ~O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
 
 
 class File(io.BufferedIOBase):
@@ -122,13 +127,13 @@ class File(io.BufferedIOBase):
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
-        only_reads = self._flags & os.O_ACCMODE == os.O_RDONLY
+        only_reads = self._flags & O_ACCMODE == O_RDONLY
         if not only_reads:
             _writers.add(self._opener)
         session = client._reading_session() if only_reads else client._session()
         handle = self._handles.here().fill(lambda: session.open(path, self._flags, permissions))
         self._inode, self._known_loss = handle.inode, handle.known_loss()
-        self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
+        self._position = handle.stat().st_size if self._flags & O_APPEND else 0
         self._lines, self._lines_position = io.BytesIO(), 0
         self._has_changed = False
 
@@ -219,19 +224,19 @@ class File(io.BufferedIOBase):
 
     def write(self, data: Memory) -> int:
         with self._handles.here().lock:
-            if self._flags & os.O_APPEND:
+            if self._flags & O_APPEND:
                 offset, length = self._writer().append(as_buffer(data))
             else:
                 offset, length = self._position, self.pwrite(data, self._position)
             self._position = offset + length
             return length
 
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
+    def seek(self, offset: int, whence: int = SEEK_SET) -> int:
+        if whence not in (SEEK_SET, SEEK_CUR, SEEK_END):
             raise ValueError(f"whence must be 0, 1 or 2, and not {whence}")
         with self._handles.here().lock:
-            origin = self.size if whence == os.SEEK_END else self.tell() * (whence == os.SEEK_CUR)
-            self._position = natural(origin + operator.index(offset))
+            origin = self.size if whence == SEEK_END else self.tell() * (whence == SEEK_CUR)
+            self._position = natural(origin + index(offset))
             return self._position
 
     def tell(self) -> int:
@@ -239,13 +244,18 @@ class File(io.BufferedIOBase):
         return self._position
 
     def readable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_WRONLY
+        return self._flags & O_ACCMODE != os.O_WRONLY
 
     def writable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_RDONLY
+        return self._flags & O_ACCMODE != O_RDONLY
 
     def seekable(self) -> bool:
         return True
+
+    def __del__(self) -> None:
+        # A buffer around it may be finalised later. The client syncs its files when the process ends.
+        if not is_finalizing():
+            super().__del__()
 
     def __repr__(self) -> str:
         return f"<catena.File name={self.name!r} mode={self.mode!r}>"
@@ -331,7 +341,7 @@ class File(io.BufferedIOBase):
 def _flush_wrappers() -> None:
     """Saves what text files and buffers hold for files that were never closed.
 
-    Their finalisers would, but may run after the interpreter has emptied the modules that a write needs.
+    Their finalisers would, but those ignore errors, and some never run.
     """
     if all(process.is_inherited() for process in list(_writers)):
         return

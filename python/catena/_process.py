@@ -12,6 +12,7 @@ import importlib.util
 import itertools
 import mmap
 import os
+import sys
 import tempfile
 import threading
 from collections.abc import Callable
@@ -42,6 +43,16 @@ def native() -> ModuleType:
     return module
 
 
+def keep_for_finalisers(module: ModuleType) -> None:
+    """At exit the interpreter empties the modules in `sys.modules`, and may run finalisers after that.
+
+    So it gets a copy to empty. The module's functions go on using the original.
+    """
+    if sys.modules.get(module.__name__) is module:
+        sys.modules[module.__name__] = copy = ModuleType(module.__name__)
+        vars(copy).update(vars(module))
+
+
 def _load_copy() -> ModuleType:
     try:
         return _load_from(open(os.memfd_create("catena"), "wb"))
@@ -60,6 +71,7 @@ def _load_from(empty: IO[bytes]) -> ModuleType:
         spec = importlib.machinery.ModuleSpec(_native.__name__, loader, origin=path)
         module = importlib.util.module_from_spec(spec)
         loader.exec_module(module)
+        keep_for_finalisers(module)
         return module
 
 

@@ -122,7 +122,29 @@ def work(_):
     kept.write(b"!")
 context = multiprocessing.get_context("fork")
 """
+WRITES_WHEN_FINALISED = """
+import io
+class Late:
+    def __init__(self, wrap): self.file = wrap(file)
+    def __del__(self):
+        self.file.write(b"!")
+"""
+# Each is let go of at a later step of the interpreter's exit.
+KEEPERS = {
+    "a cycle": "late.cycle = late",
+    "a module": "catena.late = late",
+    "sys": "sys.late = late",
+    "a fork handler": "os.register_at_fork(before=lambda late=late: None)",
+}
 ENDINGS = {
+    **{
+        f"finaliser that {keeper} keeps, and that writes to {name}": (
+            f"{WRITES_WHEN_FINALISED}late = Late({wrap}); {keep}; del late",
+            0,
+        )
+        for keeper, keep in KEEPERS.items()
+        for name, wrap in [("the file", "lambda it: it"), ("a buffer", "io.BufferedWriter")]
+    },
     "return": ("file.write(b'!')", 0),
     "exception": ("file.write(b'!'); raise SystemExit(3)", 3),
     "finaliser": ("import io; text = io.TextIOWrapper(file); text.write('!')", 0),

@@ -754,7 +754,6 @@ sys.log.write(b"first ")
 """
 
 
-@known_issue("python-unclosed-text-file-lost-its-end")
 def test_python_saves_what_a_late_exit_handler_writes_to_a_buffer(lab):
     lab.up()
     assert lab.spawn_python(LATE_WRITER).result(60).status == 0
