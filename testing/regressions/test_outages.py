@@ -151,7 +151,6 @@ def test_a_fenced_writer_overwrites_nothing_although_the_only_copy_of_its_fence_
     expect_contents(there, b"new" + data[3:])
 
 
-@known_issue("fence-on-one-copy-let-late-writes-land")
 def test_a_fenced_write_does_not_land_between_trust_and_the_next_writer(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -180,9 +179,35 @@ def test_a_fenced_write_does_not_land_between_trust_and_the_next_writer(lab):
         found = in_thread(read_file, there).result()
         expect(found == b"old" + data[3:], f"with no writer, the file has changed to {summary(found)}")
         time.sleep(1)
+    lab.do("heal", "mount-0")
+    expect(isinstance(late.outcome(60), OSError), "the lost writer's fsync does not fail")
+    lab.crash("mount-1")
+    expect_contents(there, b"old" + data[3:])
 
 
-def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab):
+def test_an_overwrite_whose_chain_changes_while_meta_is_down_is_saved_afterwards(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    *others, _ = lab.members("file")
+    descriptor = os.open(here, os.O_WRONLY)
+    os.pwrite(descriptor, b"own", 0)
+    os.fsync(descriptor)
+    lab.kill(*others)
+    os.pwrite(descriptor, b"new", 0)
+    synced = in_thread(os.fsync, descriptor).settle()
+    lab.kill("meta-0")
+    wait_until(lambda: attempt(os.stat, here, seconds=1) is HUNG, "the host's session has run out")
+    lab.each("start", *others)
+    wait_until(lambda: all(memberships(lab, server) > 0 for server in others), "the chains have changed")
+    lab.do("start", "meta-0")
+    outcome = synced.outcome(60)
+    expect(outcome is None, f"fsync gives {outcome!r}")
+    expect_contents(there, b"new")
+
+
+def fence_a_write_that_only_heirs_have(lab):
+    """Returns the chain's servers, of which only the tail runs, and what a host has read since the fence."""
     lab.up(mounts=3)
     data, new = os.urandom(1000), os.urandom(64)
     write_file(lab.path(0, "file"), data)
@@ -197,10 +222,26 @@ def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab)
     lab.kill("mount-0", head, middle)
     before = attempt(read_file, lab.path(1, "file"), seconds=60)
     assert before in (data, new + data[64:])
+    return (head, middle, tail), before
+
+
+def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab):
+    (head, middle, tail), before = fence_a_write_that_only_heirs_have(lab)
     lab.power_cut(tail)
     lab.each("start", head, middle, tail)
     assert lab.becomes_healthy()
     expect_contents(lab.path(2, "file"), before)
+
+
+@known_issue("fence-on-one-copy-let-late-writes-land", sometimes=True)
+def test_a_write_that_only_dropped_heirs_have_does_not_land_when_they_are_trusted(lab):
+    (head, middle, tail), before = fence_a_write_that_only_heirs_have(lab)
+    lab.do("wipe", tail)
+    lab.each("start", tail, head, middle)
+    wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
+    trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+    found = in_thread(read_file, lab.path(2, "file")).result(60)
+    expect(found == before, f"with no writer, the file has changed to {summary(found)}")
 
 
 def lose_a_write_while_the_third_drive_is_damaged(lab, passes):

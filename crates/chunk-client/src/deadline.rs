@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
+use catena_types::Moment;
+
 use crate::{Error, Relay};
 
 /// How often a waiting call checks its deadline and its servers.
@@ -14,6 +16,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 pub struct Deadline<'a> {
     at: Instant,
     cancelled: &'a dyn Fn() -> bool,
+    pub(crate) was_leased_at: &'a dyn Fn(Moment) -> bool,
     pub(crate) waits_for_copies: bool,
     pub(crate) accepts_one_copy: bool,
     pub(crate) relay: Option<&'a dyn Relay>,
@@ -29,7 +32,14 @@ impl Default for Deadline<'_> {
 impl<'a> Deadline<'a> {
     /// Ends the call with [`Error::TimedOut`] if it is still waiting at that time.
     pub fn until(at: Instant) -> Self {
-        Self { at, cancelled: &|| false, waits_for_copies: true, accepts_one_copy: false, relay: None }
+        Self {
+            at,
+            cancelled: &|| false,
+            was_leased_at: &|_| true,
+            waits_for_copies: true,
+            accepts_one_copy: false,
+            relay: None,
+        }
     }
 
     /// Like [`Self::until`], counted from now.
@@ -41,6 +51,12 @@ impl<'a> Deadline<'a> {
     /// at least every 40 ms, and only when the call has to wait.
     pub fn unless(self, cancelled: &'a dyn Fn() -> bool) -> Self {
         Self { cancelled, ..self }
+    }
+
+    /// Makes a write wait, rather than use a chain version that it learned when it may have lost its lease. The chain may
+    /// by then have been brought back from copies that lack the file's fence. Older versions have the fence, or are refused.
+    pub fn under_lease(self, was_leased_at: &'a dyn Fn(Moment) -> bool) -> Self {
+        Self { was_leased_at, ..self }
     }
 
     /// Lets a write fail with `TooFewCopies`, for a caller that can put the data on another chain.

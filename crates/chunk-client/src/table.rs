@@ -7,11 +7,11 @@
 //! After a large failure the deltas of thousands of clients queue at the manager. So a call that is stuck does
 //! not wait for them: the manager is asked for that one chain.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, ChainId, FormatLevel, TargetId};
+use catena_types::{Chain, ChainId, FormatLevel, Moment, TargetId};
 use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
 use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{LeaderClient, runtime};
@@ -41,6 +41,8 @@ pub struct View {
     chains: Vec<PackedChain>,
     /// How many chains have each number of members.
     by_copies: BTreeMap<usize, usize>,
+    /// When each chain's version was learned, unless it came with the first copy of the table.
+    learned: HashMap<ChainId, Moment>,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
@@ -68,6 +70,10 @@ impl View {
         median.map_or(0, |(&copies, _)| copies)
     }
 
+    pub fn learned_at(&self, id: ChainId) -> Moment {
+        self.learned.get(&id).copied().unwrap_or(Moment::ZERO)
+    }
+
     fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
         self.chains.get(id.0 as usize)?.unpack().map(Arc::new)
     }
@@ -81,6 +87,9 @@ impl View {
             Some((_, known_version, _)) if known_version >= version => return,
             Some((_, _, known_copies)) => *self.by_copies.entry(known_copies).or_default() -= 1,
             None => {}
+        }
+        if self.whole || known.peek().is_some() {
+            self.learned.insert(id, Moment::now());
         }
         *self.by_copies.entry(copies).or_default() += 1;
         *known = chain;

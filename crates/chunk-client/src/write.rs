@@ -92,7 +92,10 @@ fn write_with_retries(
             Operation::Delete | Operation::Fence if chain.abandoned => return Ok(Version::default()),
             _ => {}
         }
-        if let Some(version) = writing.attempt(&chain)? {
+        let learned_at = shared.table.view().learned_at(chain.id);
+        if (deadline.was_leased_at)(learned_at)
+            && let Some(version) = writing.attempt(&chain)?
+        {
             shared.write_permits.record_version(change.chain, version);
             let mut counters = shared.counters.lock();
             counters.writes += 1;

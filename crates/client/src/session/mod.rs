@@ -111,7 +111,12 @@ impl Session {
 
     /// Whether leases may be relied on at this moment. Ask while holding the lock of the inode in question.
     pub fn is_valid(&self) -> bool {
-        Moment::now().0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
+        self.was_valid_at(Moment::now())
+    }
+
+    /// Whether the leases that this client has not dropped lasted at least until `moment`.
+    pub fn was_valid_at(&self, moment: Moment) -> bool {
+        moment.0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
     }
 
     /// Until when the kernel may keep pages. Dropping them takes time, so that must begin before the lease ends.

@@ -200,8 +200,10 @@ impl Core {
         let overwrite = |payload: Payload| {
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
+            // In this order: a rejoin cancels the sends of a lost lease before it makes the session valid.
+            let was_leased_at = |moment| send.inode.session.was_valid_at(moment) && !cancelled();
             self.io.interruptibly_unless(&cancelled, |deadline| {
-                self.io.patch(chunk, send.epoch, patch, &payload, deadline)
+                self.io.patch(chunk, send.epoch, patch, &payload, deadline.under_lease(&was_leased_at))
             })
         };
         let overwrite_each = || {
