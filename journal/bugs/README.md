@@ -33,7 +33,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
-| [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
@@ -165,6 +164,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
+| [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |

@@ -8,7 +8,7 @@
 
 **Fix.** Meta stores a *preallocation* for the holes in the range (`meta/src/volume/preallocations.rs`). It counts against the quota at once, and lets the file grow by that
 much whatever other files take. The call fails with `EDQUOT` or `ENOSPC`, and changes nothing, if the quota lacks room, or if the volume's preallocations together would
-exceed the cluster's free space. A truncate, also to the present size, or a punch gives it back. Below format level 4, and beyond 16,384 unwritten ranges in a volume, the call is checked but nothing is stored.
+exceed the cluster's free space. A truncate, also to the present size, or a punch gives it back. Below format level 4 the call is checked but nothing is stored.
 
 **Nothing is held back on the drives**, so other files' writes can still fill them. Every write takes fresh space, on a chain that is chosen only then, and a rebuild can need any space that is free.
 The other answers are worse. After `EOPNOTSUPP`, glibc's `posix_fallocate` reads and writes one byte of every block, which can undo another host's write, and musl's and `fallocate -l` fail.

@@ -126,7 +126,21 @@ def test_rsync_copies_a_file_exactly_when_it_preallocates(lab):
     expect(found == data, f"the copy of {len(data)} bytes has {len(found)}")
 
 
-@known_issue("stat-ignored-preallocated-space")
+@pytest.mark.parametrize("other", ["reader", "writer"])
+def test_another_hosts_stat_counts_preallocated_space(lab, other):
+    lab.up(servers=1)
+    here, there = lab.paths("file")
+    write_file(there, b"x")
+    descriptor = os.open(here, os.O_WRONLY)
+    watched = os.open(there, os.O_RDONLY if other == "reader" else os.O_RDWR)
+    for mib in (8, 16, 24):
+        os.pread(watched, 1, 0) if other == "reader" else os.pwrite(watched, b"y", 0)
+        os.fstat(watched)
+        assert allocate(descriptor, 0, mib, KEEP_SIZE) == 0
+        found = os.fstat(watched).st_blocks * 512
+        expect(found == mib * MIB, f"after reserving {mib} MiB, the other host counts {found} bytes")
+
+
 def test_stat_counts_preallocated_space_in_a_volume_with_many_unwritten_ranges(lab):
     lab.up(servers=1, mounts=1)
 

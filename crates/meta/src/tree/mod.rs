@@ -176,7 +176,9 @@ impl Tree {
             Change::Quota(quota) => self.quota = quota,
             Change::BytesWhenLimited(bytes) => self.bytes_when_limited = bytes,
             Change::Preallocation { inode, preallocation } => {
-                set(&mut self.preallocations, inode, preallocation)
+                set_counted(&mut self.preallocations, inode, preallocation, &mut self.totals, |_, it| {
+                    Totals::of_preallocation(it)
+                });
             }
             Change::SparedBelow(number) => self.spared_below = number,
             Change::FormatLevel(level) => self.format_level = level,

@@ -90,6 +90,9 @@ impl Rewrite {
         if let Some((inode, stored)) = self.inodes.advance(&tree.inodes) {
             let mut changes = vec![Change::Inode { inode, record: Some(stored.record.clone()) }];
             changes.extend(whole_layout(inode, &stored.layout));
+            if let Some(preallocation) = tree.preallocations.get(&inode) {
+                changes.push(Change::Preallocation { inode, preallocation: Some(preallocation.clone()) });
+            }
             return changes;
         }
         let change = if let Some(((directory, cookie), link)) = self.entries.advance(&tree.entries) {
@@ -163,9 +166,6 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     }
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
-    }
-    for (&inode, preallocation) in &tree.preallocations {
-        changes.push(Change::Preallocation { inode, preallocation: Some(preallocation.clone()) });
     }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });

@@ -4,7 +4,7 @@ use std::ops::{AddAssign, SubAssign};
 
 use catena_types::{CHUNK_BYTES, Layout, Origins};
 
-use super::{Garbage, Inode, Link, MemberPage, Record, Retained, Snapshot, Version};
+use super::{Garbage, Inode, Link, MemberPage, Preallocation, Record, Retained, Snapshot, Version};
 
 // What each kind of row takes in the log besides its names and values, rounded up.
 const INODE_BYTES: u64 = 52;
@@ -19,6 +19,7 @@ const FROZEN_BOUND_BYTES: u64 = 16;
 const ORIGIN_BYTES: u64 = 24;
 const RETAINED_BYTES: u64 = 24;
 const REPLACED_BYTES: u64 = 24;
+const PREALLOCATION_BYTES: u64 = 24;
 /// What a version takes besides the inode or the entry that it preserves.
 const VERSION_BYTES: u64 = 8;
 
@@ -81,6 +82,10 @@ impl Totals {
 
     pub(super) fn of_replaced() -> Self {
         Self::of_row(REPLACED_BYTES, 0)
+    }
+
+    pub(super) fn of_preallocation(preallocation: &Preallocation) -> Self {
+        Self::of_row(PREALLOCATION_BYTES + RUN_BYTES * preallocation.chunks.len() as u64, 0)
     }
 
     pub(super) fn of_origins(origins: &Origins) -> Self {

@@ -404,7 +404,7 @@ impl Volume {
                 self.publish(client, publication).map(done).map_err(AttemptError::Fail)
             }
             Operation::Preallocate { inode, bytes, cluster_free_bytes } => {
-                self.preallocate(*inode, bytes, *cluster_free_bytes).map(done)
+                self.preallocate(client, *inode, bytes, *cluster_free_bytes).map(done)
             }
             Operation::Deallocate { inode, .. } if !self.tree.preallocations.contains_key(inode) => {
                 return Ok(Reply::Done);

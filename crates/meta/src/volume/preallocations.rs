@@ -7,15 +7,16 @@
 
 use std::ops::Range;
 
-use catena_types::{CHUNK_BYTES, Feature, InodeId, MAX_FILE_BYTES};
+use catena_types::{CHUNK_BYTES, ClientId, Feature, InodeId, MAX_FILE_BYTES};
 use catena_wire::meta::Error;
 
+use super::leases::Right;
 use super::{Attempt, Volume, indexes};
 use crate::tree::{Change, Inode, Preallocation};
 
 const CHUNK: u64 = CHUNK_BYTES as u64;
-/// In one volume. A further call is checked for room, but sets nothing aside.
-const MAX_RANGES: usize = 16_384;
+/// In one file. A call that needs another gives `NoSpace`.
+pub(super) const MAX_RANGES: usize = 16_384;
 
 impl Preallocation {
     fn add(&mut self, bytes: &Range<u64>) {
@@ -54,6 +55,7 @@ impl Preallocation {
 impl Volume {
     pub(super) fn preallocate(
         &mut self,
+        client: ClientId,
         inode: InodeId,
         bytes: &Range<u64>,
         cluster_free_bytes: u64,
@@ -74,16 +76,24 @@ impl Volume {
         if ledger.preallocated_bytes().saturating_add(more) > cluster_free_bytes {
             return Err(Error::NoSpace.into());
         }
-        if self.tree.format_level.allows(Feature::Preallocations) && self.has_room_for(inode, &preallocation)
-        {
+        if self.tree.format_level.allows(Feature::Preallocations) {
+            self.check_room_for(inode, &preallocation)?;
+            // These leases let other hosts cache `st_blocks`.
+            self.recall_unless(inode, &[Right::Cached, Right::Owned], |_, holder| holder == client)?;
             self.set_preallocation(inode, preallocation);
         }
         Ok(())
     }
 
-    fn has_room_for(&self, inode: InodeId, preallocation: &Preallocation) -> bool {
-        let others = self.tree.preallocations.iter().filter(|&(&other, _)| other != inode);
-        others.map(|(_, it)| it.chunks.len()).sum::<usize>() + preallocation.chunks.len() <= MAX_RANGES
+    /// Every file may have one range, so that a full volume's files can still be written.
+    fn check_room_for(&self, inode: InodeId, preallocation: &Preallocation) -> Attempt {
+        match preallocation.chunks.len() {
+            ranges if ranges > MAX_RANGES => Err(Error::NoSpace.into()),
+            ranges if ranges > self.tree.preallocations.get(&inode).map_or(1, |it| it.chunks.len()) => {
+                self.check_may_add_records()
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn deallocate(&mut self, inode: InodeId, bytes: &Range<u64>) -> Attempt {
@@ -109,7 +119,7 @@ impl Volume {
         let file = &self.tree.inodes[&inode];
         let most = file.allocated_bytes_with(0, size).saturating_add(earlier);
         preallocation.allocated_bytes = preallocation.filled_bytes(file, size).min(most);
-        if self.has_room_for(inode, &preallocation) {
+        if self.check_room_for(inode, &preallocation).is_ok() {
             self.set_preallocation(inode, preallocation);
         }
     }
@@ -122,7 +132,7 @@ impl Volume {
         }
     }
 
-    fn set_preallocation(&mut self, inode: InodeId, preallocation: Preallocation) {
+    pub(super) fn set_preallocation(&mut self, inode: InodeId, preallocation: Preallocation) {
         self.change(Change::Preallocation { inode, preallocation: Some(preallocation) });
         self.count_preallocation(inode);
     }

@@ -1,6 +1,8 @@
 //! Quotas, capacity, and the size of the log.
 
 use super::*;
+use crate::tree::{Preallocation, Rewrite, Tree};
+use crate::volume::preallocations::MAX_RANGES;
 use crate::volume::sessions::fair_share;
 
 const MIB: u64 = 1 << 20;
@@ -226,4 +228,31 @@ fn a_preallocation_counts_each_hole_once_until_its_file_is_cut_or_deleted() {
     rig.pass(Duration::from_secs(5));
     assert_eq!(rig.volume.usage().bytes, 0);
     assert!(rig.store.load().tree().preallocations.is_empty());
+}
+
+#[test]
+fn a_preallocation_that_cannot_be_stored_is_refused_and_the_others_outlast_a_rewrite() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let (full, other) = (rig.make(ROOT, "full", Kind::File), rig.make(ROOT, "other", Kind::File));
+    let preallocate = |inode, index: u64| Operation::Preallocate {
+        inode,
+        bytes: index * CHUNK..(index + 1) * CHUNK,
+        cluster_free_bytes: u64::MAX,
+    };
+    let ranges = MAX_RANGES as u64;
+    let chunks = Vec::from_iter((0..ranges).map(|range| (2 * range, 2 * range + 1)));
+    rig.volume.set_preallocation(
+        full,
+        Preallocation { chunks, end: (2 * ranges - 1) * CHUNK, allocated_bytes: ranges * CHUNK },
+    );
+    assert_eq!(rig.call(A, preallocate(full, 2 * ranges)), Err(Error::NoSpace));
+    rig.call(A, preallocate(other, 0)).unwrap();
+    rig.call(A, preallocate(full, 1)).unwrap();
+    assert_eq!(rig.volume.usage().bytes, (ranges + 2) * CHUNK);
+
+    let (tree, mut rewrite, mut copy) = (&rig.volume.tree, Rewrite::default(), Tree::default());
+    let steps = std::iter::repeat_with(|| rewrite.step(tree)).take_while(|changes| !changes.is_empty());
+    steps.flatten().for_each(|change| copy.apply(change));
+    assert_eq!((&copy.preallocations, copy.totals), (&tree.preallocations, tree.totals));
 }
