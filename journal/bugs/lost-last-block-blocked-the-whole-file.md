@@ -10,7 +10,7 @@ and the copy of a frozen chunk needs all its blocks. So the repair failed each t
 
 **Fix.** When a lost block stops the trim, the chains have been fenced, and only growth could do harm. Meta then ends the write epoch, and marks the file as it marks a restored one,
 so that each later writer starts another repair. The mark is stored, and goes into snapshots and the files restored from them. Readers and snapshots go ahead.
-A writer becomes the owner, and is told that it must not grow the file. It can punch the lost block, or overwrite it [if it lies wholly inside the file](cut-lost-block-cannot-be-overwritten.md), after which the next repair succeeds.
+A writer becomes the owner, and is told that it must not grow the file. It can punch the lost block, or [overwrite it](cut-lost-block-cannot-be-overwritten.md), after which the next repair succeeds.
 A call that would grow the file has the repair tried again, and gives `EIO` if that fails. Any other failure of a trim no longer fails readers either.
 
 **Cost.** `InodeInfo` has a new field, and such an owner needs format level 4. While the block is lost, each new owner waits for a fence and a failed trim, about two seconds.

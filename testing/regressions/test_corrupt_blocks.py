@@ -14,7 +14,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -348,9 +347,11 @@ def test_bytes_that_a_lost_block_keeps_from_being_trimmed_block_only_growth_and_
     expect(read_file(lab.path(1, "restored") / "file") == data, "the restored file has its truncated bytes")
 
 
-@known_issue("cut-lost-block-cannot-be-overwritten")
-def test_a_write_can_replace_all_that_a_truncate_has_left_of_a_lost_block(lab):
+@pytest.mark.parametrize("chunk", ["frozen", "plain"])
+def test_a_write_can_replace_all_that_a_truncate_has_left_of_a_lost_block(lab, chunk):
     data, servers = store(lab)
+    if chunk == "frozen":
+        lab.catena("snapshot", "create", lab.path(0), "old")
     for server in servers:
         corrupt(lab, server, data, 5)
     os.truncate(lab.path(0, "file"), 5 * BLOCK + 100)
@@ -358,6 +359,8 @@ def test_a_write_can_replace_all_that_a_truncate_has_left_of_a_lost_block(lab):
     outcome = attempt(write_file, lab.path(0, "file"), rest, 5 * BLOCK)
     expect(outcome is None, f"the write gives {outcome!r}")
     expect_contents(lab, data)
+    os.truncate(lab.path(0, "file"), CHUNK)
+    expect_contents(lab, data.ljust(CHUNK, b"\0"))
 
 
 def test_a_dead_writers_file_can_be_read_although_the_block_in_which_it_ends_is_lost(lab):

@@ -23,10 +23,11 @@ impl Core {
     /// The frozen chunk's bytes, with the send's on top. Fails if any of its other bytes are lost, so that they never
     /// turn into zeros.
     pub(super) fn merge_with_frozen(&self, send: &Send, frozen: StoredChunk) -> Result<Payload> {
-        let (mut copy, stored_bytes) = self.read_frozen(frozen, CHUNK_BYTES, send.bytes.runs())?;
+        let written_end = send.bytes.runs().last().map_or(0, |run| run.end);
+        let length = send.dirty_tail.unwrap_or(CHUNK_BYTES).max(written_end);
+        let (mut copy, stored_bytes) = self.read_frozen(frozen, length, send.bytes.runs())?;
         send.bytes.view().overlay(0, &mut copy);
-        let written_end = send.bytes.runs().last().map_or(0, |run| run.end as usize);
-        Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end))))
+        Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end as usize))))
     }
 
     /// Replaces a frozen chunk with a copy that has a hole punched by `patch`. The owner must be drained.

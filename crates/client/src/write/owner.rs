@@ -41,6 +41,12 @@ impl State {
         size > self.attributes.size && self.owner.as_ref().is_some_and(|owner| owner.has_dirty_tail)
     }
 
+    /// Where this owner's dirty tail begins in a chunk. The file cannot grow, so that holds for as long as the ownership.
+    pub(super) fn dirty_tail_in(&self, index: u64) -> Option<u32> {
+        let (size, owner) = (self.attributes.size, self.owner.as_ref()?);
+        (owner.has_dirty_tail && size / CHUNK == index).then_some((size % CHUNK) as u32)
+    }
+
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
     fn record_allocated(&mut self, new_chunks: u64) {
         let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;

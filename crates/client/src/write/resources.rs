@@ -62,6 +62,8 @@ pub(super) struct Send {
     pub index: u64,
     /// `None` for a hole.
     pub chunk: Option<StoredChunk>,
+    /// Where the file ends, if that is in this chunk and a lost block has kept the rest from being trimmed.
+    pub dirty_tail: Option<u32>,
     pub bytes: Arc<Outgoing>,
     pub sends: Arc<Sends>,
 }

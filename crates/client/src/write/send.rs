@@ -101,7 +101,8 @@ impl Core {
         self.writes.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
         let (place, sends) = (layout.place(index), sends.clone());
         let chunk = place.map(|place| state.frozen.locate(inode.id, index, place));
-        self.queue(Send { inode: inode.clone(), epoch, index, chunk, bytes, sends });
+        let dirty_tail = state.dirty_tail_in(index);
+        self.queue(Send { inode: inode.clone(), epoch, index, chunk, dirty_tail, bytes, sends });
         inode.changed.notify_all();
     }
 
@@ -198,7 +199,11 @@ impl Core {
     fn overwrite(&self, send: &Send, chunk: StoredChunk) -> Result<()> {
         let runs = send.bytes.runs();
         let overwrite = |payload: Payload| {
-            let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
+            let mut patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
+            // Cutting off the dirty tail spares the servers from reading the rest of the last block.
+            if send.dirty_tail == Some(patch.offset + patch.length) {
+                patch.keep = patch.offset;
+            }
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
             // In this order: a rejoin cancels the sends of a lost lease before it makes the session valid.
             let was_leased_at = |moment| send.inode.session.was_valid_at(moment) && !cancelled();
