@@ -12,7 +12,8 @@ A read that meets the end of a shared file must ask meta for the size after its 
 **Cost.** A call that ends a lease (a first write, a truncate or a change of times) can wait for one slow read on each host that reads the file.
 
 **What remains.** A client with limited credentials still has only 5 s to answer a recall before meta stops renewing its session, so a read of over about 14 s can still starve there.
+That limit keeps a hostile client from blocking writers, and meta cannot tell one from a slow reader. Reading in parts would let the read end, but it would not be atomic.
 
-**Test.** None for what remains, which follows from these limits and has not been reproduced. A test would have to watch several attempts of over 14 s each, and none has been written.
+**Test.** `test_a_guests_slow_read_returns_while_its_lease_keeps_ending` in `testing/regressions/test_hostile_clients.py` is expected to fail.
 The fix has `a_slow_read_returns_while_its_lease_keeps_ending` in `crates/catena/tests/files/progress.rs`.
 `testing/regressions/test_shared_files_under_faults.py` plays the same fault at random, on mounts.

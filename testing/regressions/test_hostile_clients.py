@@ -17,7 +17,9 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     read_file,
+    summary,
     write_file,
 )
 from harness.wire import Connection, Session, record
@@ -254,3 +256,22 @@ def test_revoked_server_credentials_are_refused_and_the_cluster_goes_on(lab):
     data = os.urandom(2 * CHUNK)
     expect(attempt(write_file, here, data) is None, "a write fails after the revocation")
     expect(attempt(read_file, there) == data, "a read fails after the revocation")
+
+
+@known_issue("read-starved-by-recalls", sometimes=True)
+def test_a_guests_slow_read_returns_while_its_lease_keeps_ending(lab):
+    lab.up(servers=1, mounts=1, cache_mib=0)
+    write_file(lab.path(0, "file"), data := os.urandom(5 * CHUNK))
+    guest = lab.package().Client(credentials=issue(lab, "--read", 0), read_proxy=False, read_ahead_mib=0)
+    file = guest.open("/file")
+    lab.do("slow", "storage-0", "--mibps", 1)
+
+    def touch_for_ever():
+        while True:
+            os.utime(lab.path(0, "file"))
+            time.sleep(0.1)
+
+    in_thread(touch_for_ever)
+    # An attempt takes 16 s. With full credentials, the lease waits for the fifth at the latest.
+    found = attempt(file.pread, 4 * CHUNK, 0, seconds=120)
+    expect(found == data[: 4 * CHUNK], f"the read gives {summary(found)}")
