@@ -11,6 +11,9 @@ The other servers kept running, so the chains served. Meta led from the old copy
 
 No fix can both serve and be right then. Every node that is up has the same state as if etcd had lost nothing, so meta would have to wait whenever etcd may have restarted and two servers are away.
 That would stop every volume after one failure of a rack with etcd's leader and the meta leader in it, although etcd's disks are sound.
+That was tried, by making meta wait for every silent server if there are two or more. The expected failure then passed, but `test_new_leaders_do_not_wait_for_servers_that_have_died_while_the_others_kept_running`
+failed: with two dead servers and a sound store, `mkdir` never returned. A large cluster nearly always has two dead servers, so the change was not kept.
+More witnesses only raise the number of servers that must be away, and each commit waits for all of them.
 
 **Cost.** Each commit of meta waits for the slowest of three drives, not of two, but for the third at most 20 ms.
 
