@@ -3,7 +3,8 @@
 //! The kernel then zeroes part of a page by itself, and first waits for a read of that page. If the lease had gone back,
 //! that read could bring another host's later write, which the kernel would zero.
 //!
-//! Only recalls wait. This host's own writes and truncates cannot begin until the kernel has finished a punch or a truncate.
+//! Only recalls wait. This host's own writes and truncates cannot begin until the kernel has finished a punch or a truncate,
+//! and the mount holds them back for a `stat`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -392,7 +392,9 @@ impl Core {
             } else if state.is_mode_ending() {
                 inode.wait_while(state, State::is_mode_ending)?;
             } else if !state.allows(want) && state.pages.keepers.coming > 0 {
-                inode.wait_while(state, |state| state.pages.keepers.coming > 0)?;
+                // One keeper may begin, and wait for this read, while another is still coming.
+                inode.session.check_alive()?;
+                interrupt::wait(&inode.changed, state)?;
             } else if !state.allows(want) {
                 state.pages.keepers.asking_reads += 1;
                 let outcome = self.ask_for_lease(inode, state, want, Unsynced::Nothing);

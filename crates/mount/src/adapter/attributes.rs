@@ -2,11 +2,10 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use catena_client::{
-    AttributeChanges, Attributes, Handle, InodeId, LeaseKeeper, NewTime, SetIdRule, XattrMode,
-};
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, SetIdRule, XattrMode};
 use rustix::io::{Errno, Result};
 
+use super::zeroing::{Keeper, SizedCall};
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn, StatfsOut, XattrSize, set};
@@ -71,7 +70,7 @@ impl Adapter {
         node: u64,
         header: InHeader,
         request: SetattrIn,
-        keeper: &mut Option<LeaseKeeper>,
+        keeper: &mut Option<Keeper>,
     ) -> Result<Vec<u8>> {
         let has = |bit| request.valid & bit != 0;
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
@@ -101,12 +100,12 @@ impl Adapter {
                 let changes =
                     if handle.is_some() { self.check_truncate(node, header, changes)? } else { changes };
                 let mut attributes = self.client.setattr(InodeId(header.node), handle, changes).errno()?;
-                *keeper = self.keep_last_page(&mut attributes, true);
+                *keeper = self.keep_last_page(&mut attributes, SizedCall::Truncate);
                 Ok(attributes)
             })?
         } else {
             let mut attributes = self.change_if_permitted(node, header, changes)?;
-            *keeper = self.keep_last_page(&mut attributes, false);
+            *keeper = self.keep_last_page(&mut attributes, SizedCall::OtherSetattr);
             attributes
         };
         self.kept_pages.note_truncate(attributes.inode, attributes.size);

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Handle, InodeId, LeaseKeeper, ZeroCopyBuffer};
+use catena_client::{Client, Handle, InodeId, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -40,6 +40,7 @@ use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
 use self::splices::Splices;
+use self::zeroing::{Keeper, SizedCall};
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, InHeader, Rename2In, TransferIn, WRITE_CACHE,
@@ -56,6 +57,7 @@ use crate::kernel::pinned_pages::{PinnedPages, PinnedRead};
 use crate::kernel::read_buffers::ReplyPermit;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
+use crate::kernel::turns::Turns;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_parts::WriteParts;
 use crate::memory::{Memory, ReadData};
@@ -79,6 +81,7 @@ pub struct Adapter {
     directory_waits: Inspections,
     /// Bounds the threads that wait for the kernel to zero part of a page.
     zeroing_waits: Inspections,
+    turns: Arc<Turns>,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
@@ -146,6 +149,7 @@ impl Adapter {
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
             zeroing_waits: Inspections::default(),
+            turns: Arc::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             pinned_pages: Arc::default(),
@@ -185,6 +189,7 @@ impl Adapter {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
         self.check_permissions(node, &request)?;
+        let turn = self.await_turn(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {
             let (header, mut keeper) = (request.header, None);
             let serve = || {
@@ -195,6 +200,7 @@ impl Adapter {
                 answer.map(|answer| reply_early(&answer))
             };
             let outcome = self.files.resize(file, || self.files.force_update(file, header, serve));
+            drop(turn);
             self.keep_until_zeroed(node, header, keeper);
             if self.files.take_overtaken_update(file) {
                 self.growth.catch_up(self.nodes.inode(file));
@@ -232,7 +238,7 @@ impl Adapter {
             }
             opcode::FALLOCATE => {
                 let serve = || self.fallocate(node, header, arguments.take()?).inspect(|_| reply_early(&[]));
-                self.keep_until_zeroed(node, header, self.files.resize(node, serve)?);
+                self.keep_until_zeroed(node, header, self.files.resize(node, serve)?.map(Keeper::from));
                 return Ok(None);
             }
             opcode::FSYNC => {
@@ -298,7 +304,7 @@ impl Adapter {
         self.leftovers.release_handles(inode);
     }
 
-    fn getattr(&self, node: u64, header: InHeader, keeper: &mut Option<LeaseKeeper>) -> Result<Vec<u8>> {
+    fn getattr(&self, node: u64, header: InHeader, keeper: &mut Option<Keeper>) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
@@ -310,7 +316,7 @@ impl Adapter {
         }
         let fetch = || {
             let mut found = client.getattr(inode).errno()?;
-            *keeper = self.keep_last_page(&mut found, false);
+            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
             Ok(found)
         };
         let found = self.files.getattr(node, header.pid, fetch)?;

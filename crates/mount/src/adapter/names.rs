@@ -2,13 +2,14 @@
 
 use std::time::Instant;
 
-use catena_client::{Attributes, Creator, Handle, InodeId, Kind, LeaseKeeper, OpenOptions, RenameMode};
+use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::data::opened;
 use super::growth::follows;
+use super::zeroing::{Keeper, SizedCall};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -45,7 +46,7 @@ impl Adapter {
         header: InHeader,
         parent: u64,
         name: &[u8],
-        keeper: &mut Option<LeaseKeeper>,
+        keeper: &mut Option<Keeper>,
     ) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
@@ -58,7 +59,7 @@ impl Adapter {
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
             let mut found = found?;
             self.note_symlink(header.pid, &found);
-            *keeper = self.keep_last_page(&mut found, false);
+            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
             Ok(found)
         });
         match reply {

@@ -21,6 +21,7 @@ pub(crate) mod retries;
 pub(crate) mod sizes;
 #[cfg(test)]
 mod tests;
+pub(crate) mod turns;
 pub(crate) mod windows;
 pub(crate) mod write_kind;
 pub(crate) mod write_parts;
