@@ -55,6 +55,9 @@ impl Client {
             } else {
                 self.core.preallocate(&file.inode, &range)?;
             }
+            if mode == FallocateFlags::ZERO_RANGE {
+                self.core.get_quota_to_zero(&file.inode, &range)?;
+            }
             if !mode.contains(KEEP_SIZE) {
                 file.check_writes(&*file.lock_in_valid_session()?)?;
                 let changes =
@@ -126,6 +129,19 @@ impl Core {
         inode.session.call_releasing(releases, operation).map(drop)
     }
 
+    /// Call before the file grows to hold `range`, so that a refusal leaves its size alone.
+    fn get_quota_to_zero(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
+        let state = &mut inode.state.lock();
+        inode.await_write_backs(state)?;
+        loop {
+            self.lease(inode, state, Want::Own)?;
+            match state.missing_quota_to_punch(range, range.end.max(state.attributes.size)) {
+                Some(missing) => quota::ask(inode, state, missing)?,
+                None => return Ok(()),
+            }
+        }
+    }
+
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch
     /// those that it covers wholly give back their quota too.
     fn zero_range(
@@ -143,7 +159,7 @@ impl Core {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
-            if let Some(missing) = state.missing_quota_to_punch(&range) {
+            if let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size) {
                 quota::ask(inode, &mut state, missing)?;
             } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
                 inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;

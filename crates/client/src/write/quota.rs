@@ -36,22 +36,29 @@ impl State {
             .then_some(MissingQuota { allocated_bytes: needed, copied_bytes: owner.copied_bytes + copied })
     }
 
-    /// As [`Self::missing_quota`], for punching a hole. Each frozen chunk that the hole touches is replaced by a new one.
-    pub(super) fn missing_quota_to_punch(&self, range: &Range<u64>) -> Option<MissingQuota> {
+    /// As [`Self::missing_quota`], for punching a hole once the file has `size` bytes. Each frozen chunk that the hole touches is replaced by a new one.
+    pub(super) fn missing_quota_to_punch(&self, range: &Range<u64>, size: u64) -> Option<MissingQuota> {
         let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
         let chunks = self.layout.slice(indexes(range));
-        let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy(index)).sum();
-        let needed = self.attributes.allocated_bytes.saturating_add(owner.copied_bytes + copied);
+        let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy_at_size(index, size)).sum();
+        // The last chunk counts up to the size.
+        let allocated_bytes = self.attributes.allocated_bytes;
+        let grown = allocated_bytes.next_multiple_of(CHUNK).min(size).max(allocated_bytes);
+        let needed = grown.saturating_add(owner.copied_bytes + copied);
         (needed > owner.quota_grant && copied > 0)
             .then_some(MissingQuota { allocated_bytes: needed, copied_bytes: owner.copied_bytes + copied })
     }
 
     /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.
     pub(super) fn bytes_to_copy(&self, index: u64) -> u64 {
+        self.bytes_to_copy_at_size(index, self.attributes.size)
+    }
+
+    fn bytes_to_copy_at_size(&self, index: u64, size: u64) -> u64 {
         let is_buffered = |owner: &Owner| owner.outbox.buffers.get(&index).is_some_and(|it| it.has_writes());
         let is_copied = self.locate(index).is_some_and(|chunk| chunk.is_frozen())
             && !self.owner.as_deref().is_some_and(is_buffered);
-        if is_copied { self.attributes.size.saturating_sub(index * CHUNK).min(CHUNK) } else { 0 }
+        if is_copied { size.saturating_sub(index * CHUNK).min(CHUNK) } else { 0 }
     }
 }
 
