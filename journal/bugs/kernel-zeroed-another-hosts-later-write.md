@@ -12,17 +12,24 @@ The lease had gone back by then, so the read brought the other host's later writ
 A punch keeps the ownership under which it was made. The other calls first get [a lease for pages](../leased-pages.md), and answer with the size under it, so the kernel zeroes only what lies past the true end.
 The read itself can be neither held back, since the kernel waits for it, nor failed, since that gives `SIGBUS`.
 
+A truncate under modified pages can wait for no drop, since the kernel holds their write-backs until the answer. It keeps the ownership that [its own request to meta grants](mapping-stays-stale-on-a-cut-off-host.md),
+and a recall that has begun lets page reads go on again. That request may have gone ahead of another host's stores, which those reads would miss. So meta says whether it has (`InodeInfo::has_passed_no_stores`).
+
 **Cost.** After a punch that begins or ends inside a page, another host's call waits until the caller has had a core, for up to 5 s. The same goes for the other calls, if the file is open and has had pages on this host, and its new end is inside a page.
 Those calls then also wait for another host's writes to be published.
 
 **What remains.** The zeros can still show for a moment:
 
-- if this host has modified pages of the file during its truncate. The kernel holds their write-backs until the answer and may then wait for them, so the truncate can wait for no drop and gets no lease for pages;
+- if this host truncates under modified pages, and cannot serve page reads as the owner: another host has stores waiting too, an earlier page read is still asking meta, or the meta leader is of the last release.
+  A page read then needs the next lease, and the kernel waits for that read;
 - if the caller needs over 5 s, or a hidden one over 1 s. A hidden `stat` gets only 10 ms, since it holds no lock, as does any hidden call on a mount without root;
 - if the file's first page is read only after the answer;
-- if this host writes or stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
+- if this host stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 
-**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the two tests after it, in `testing/regressions/test_mapped_stores.py`. The last has a modified page. It is expected to fail, and may pass.
+We see one way to close the first gap, and have not built it. The truncate could answer with its size rounded up to a page, so that the kernel zeroes nothing.
+But the kernel would then remember a size that the file never had, and a hidden caller's write or truncate at that size would be refused as [ambiguous](../../docs/semantics.md#ambiguous-writes-and-truncates).
+
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. In the last, two hosts have modified pages. It is expected to fail, and may pass.
 `test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.
 No test shows a punch whose caller is too slow. The caller would have to stall inside the kernel, between the answer and the zeroing, where no signal stops it.
 A busy core delays it there, but not reliably for seconds.

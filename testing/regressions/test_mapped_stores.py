@@ -613,7 +613,6 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_s
     expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
 
 
-@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
@@ -624,6 +623,61 @@ def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(la
         os.truncate(lab.path(0, "file"), 8)
 
     expect_no_passing_zeros(lab, store_and_truncate)
+
+
+def expect_no_zeros_after_slow_truncates(lab, modify):
+    """Host 1 writes just after host 0's truncate. `modify` returns what `mapped_by_one_host` does."""
+    lab.up()
+    done, core = lab.scratch / "done", {random.choice([*os.sched_getaffinity(0)])}
+    os.sched_setaffinity(lab.spawn("sh", "-c", "while :; do :; done").pid, core)
+
+    def truncate_on_a_busy_core(descriptor):
+        os.sched_setaffinity(0, core)
+        os.nice(5)
+        os.ftruncate(descriptor, 32)
+
+    def loses_the_write(mapping):
+        cell, has_seen = ctypes.c_uint64.from_address(mapping.address + 64), False
+        while not done.exists():
+            for _ in range(100):
+                if cell.value:
+                    has_seen = True
+                elif has_seen:
+                    return True
+        return False
+
+    for turn in range(20):
+        ours, mapping, theirs = modify(f"file-{turn}")
+        watcher, truncate = in_process(loses_the_write, mapping), in_process(truncate_on_a_busy_core, ours)
+        while os.fstat(theirs).st_size != 32:
+            assert not truncate.has_ended(0) or truncate.result() is None
+        os.pwrite(theirs, number(5), 64)
+        truncate.result()
+        done.touch()
+        expect(not watcher.result(), f"in turn {turn}, loads give the other host's write, and then zeros")
+        done.unlink()
+        assert os.pread(theirs, 1, 0) + os.pread(theirs, 8, 64) == b"s" + number(5)
+
+
+@pytest.mark.parametrize("age", ["new", "old"])
+def test_a_slow_truncate_under_a_modified_page_does_not_zero_another_hosts_later_write(lab, age):
+    def modify(name):
+        ours, mapping, theirs = mapped_by_one_host(lab, age, name)
+        mapping.store(0, b"s")
+        return ours, mapping, theirs
+
+    expect_no_zeros_after_slow_truncates(lab, modify)
+
+
+@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
+def test_a_slow_truncate_under_two_hosts_modified_pages_does_not_zero_a_later_write(lab):
+    def modify(name):
+        ours, mapping, theirs = mapped_by_one_host(lab, "old", name)
+        mapping.store(0, b"s")
+        Mapping(theirs, PAGE).store(16, b"t")
+        return ours, mapping, theirs
+
+    expect_no_zeros_after_slow_truncates(lab, modify)
 
 
 def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):
@@ -1003,7 +1057,6 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
 
 
-@known_issue("truncate-held-up-other-hosts", sometimes=True)
 def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"a" * MIB)

@@ -400,7 +400,7 @@ impl Core {
             state.following.resized = state.following.resized.max(info.serial);
         }
         if let Some(owner) = &mut state.owner {
-            owner.has_gone_ahead |= changes.then_own;
+            owner.has_gone_ahead |= changes.then_own && !info.has_passed_no_stores;
             state.keep_lease_for_truncate();
         } else if changes.then_own {
             // A leader of protocol version 7 grants no ownership here.

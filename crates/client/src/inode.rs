@@ -504,6 +504,7 @@ mod tests {
             unsynced: Default::default(),
             is_followed: false,
             has_dirty_tail: false,
+            has_passed_no_stores: false,
         }
     }
 

@@ -218,8 +218,7 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             state.long_appends.recalls += 1;
             await_last_part(inode, &mut state);
-            inode.await_keepers(&mut state);
-            let outcome = self.give_up_mode(inode, &mut state, AfterCommit::Release);
+            let outcome = self.give_up_mode_after_keepers(inode, &mut state);
             state.long_appends.recalls -= 1;
             inode.changed.notify_all();
             if outcome.is_err() {

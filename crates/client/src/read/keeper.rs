@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{Unsynced, Want};
+use catena_wire::meta::{AfterCommit, Unsynced, Want};
 
 use super::pages::MAX_DROP_TIME_IN_TRUNCATE;
 use crate::client::Core;
@@ -50,19 +50,30 @@ impl State {
     pub fn is_too_late_to_keep_lease(&self) -> bool {
         self.pages.keepers.waiters > 0 || self.pages.are_leaving()
     }
+
+    fn is_lease_kept(&self) -> bool {
+        // The kernel may be waiting for a write-back, which needs a cached lease to go back.
+        self.pages.keepers.is_any() && (self.owner.is_some() || self.write_backs.is_empty())
+    }
+
+    /// Whether this thread's truncate owns the file, and needs nothing more of meta to serve page reads.
+    fn truncate_may_keep_lease(&self) -> bool {
+        self.pages.kept_by == Some(std::thread::current().id())
+            && self.allows(Want::Own)
+            && !self.is_mode_ending()
+            && self.pages.keepers.asking_reads == 0
+    }
 }
 
 impl Inode {
-    /// Call just before the lease is given up for another host's sake.
-    pub fn await_keepers(&self, state: &mut Guard<'_>) {
-        // The kernel may be waiting for a write-back, which needs a cached lease to go back.
-        let is_kept = |state: &mut State| {
-            state.pages.keepers.is_any() && (state.owner.is_some() || state.write_backs.is_empty())
-        };
+    /// Call just before the lease is given up for another host's sake. Returns how long it has waited.
+    pub fn await_keepers(&self, state: &mut Guard<'_>) -> Duration {
+        let began = Instant::now();
         state.pages.keepers.waiters += 1;
-        self.changed.wait_while_until(state, is_kept, Instant::now() + MAX_RECALL_DELAY);
+        self.changed.wait_while_until(state, |state| state.is_lease_kept(), began + MAX_RECALL_DELAY);
         state.pages.keepers.waiters -= 1;
         self.changed.notify_all();
+        began.elapsed()
     }
 }
 
@@ -74,7 +85,7 @@ impl Client {
 
     /// Gets a lease for pages and keeps it. Returns the size under that lease, past which the kernel may zero.
     ///
-    /// Gives up rather than wait for a drop that a truncate holds up.
+    /// It does not wait for a drop that a truncate holds up. Unless that truncate owns the file, it gives up.
     pub fn keep_lease_for_size(&self, keeper: &mut LeaseKeeper) -> Result<Option<u64>> {
         let inode = keeper.inode.clone();
         let state = &mut inode.state.lock();
@@ -91,10 +102,34 @@ impl Client {
 }
 
 impl Core {
+    /// Answers a recall. A truncate's keeper can begin during the drop, and page reads must then go on until it has ended.
+    pub fn give_up_mode_after_keepers(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+    ) -> Result<()> {
+        let mut waited = Duration::ZERO;
+        loop {
+            waited += inode.await_keepers(state);
+            let has_given_up = self.after_dropping_pages(inode, state, |state| {
+                if state.is_lease_kept() && waited < MAX_RECALL_DELAY {
+                    return Ok(false);
+                }
+                self.give_up_mode_at_once(inode, state, AfterCommit::Release).map(|_| true)
+            })?;
+            if has_given_up {
+                return Ok(());
+            }
+        }
+    }
+
     fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
         let mut waited = Duration::ZERO;
         while !state.owns_only_for_stores() && waited < MAX_DROP_TIME_IN_TRUNCATE {
             if state.is_drop_held_up_by_truncate() {
+                if state.truncate_may_keep_lease() {
+                    return Ok(true);
+                }
                 let began = Moment::now();
                 inode.changed.wait_for(state, Duration::from_millis(1));
                 waited += Moment::now() - began;

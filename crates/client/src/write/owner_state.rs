@@ -40,7 +40,7 @@ pub(crate) struct Owner {
     /// New writes wait, so that the sends in progress can finish.
     pub(super) is_draining: bool,
     pub has_failed: bool,
-    /// A truncate took the file ahead of the calls that were waiting.
+    /// A truncate took the file ahead of the calls that were waiting, which may bring other hosts' stores.
     pub has_gone_ahead: bool,
     /// Rises before and after each patch that punches a hole. Such a patch bypasses the outbox, and so does not wait
     /// for readers.

@@ -460,7 +460,10 @@ impl Volume {
                     Err(AttemptError::Fail(_)) => self.acquire(waiter.context(), *inode, Want::Status),
                     outcome => outcome,
                 }
-                .map(reply)
+                .map(|info| {
+                    let has_passed_no_stores = changes.then_own && !self.waiters.is_any_for_stores(*inode);
+                    reply(InodeInfo { has_passed_no_stores, ..info })
+                })
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
                 // A writer that was fenced since must not learn of chunks on chains that have no fence.

@@ -386,6 +386,7 @@ impl Volume {
             unsynced: Unsynced::Nothing,
             is_followed: self.is_followed(inode, client),
             has_dirty_tail: stored.record.is_restored(),
+            has_passed_no_stores: false,
         }
     }
 

@@ -85,6 +85,8 @@ pub struct Waiters {
     /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or
     /// they could starve it.
     blocked: BTreeSet<InodeId>,
+    /// How many calls for stores have been unparked, and have yet to be attempted again.
+    unparked_for_stores: usize,
 }
 
 impl Waiters {
@@ -121,6 +123,12 @@ impl Waiters {
         first.filter(|it| matches!(it.operation, Operation::Acquire { .. })).map(|it| it.client).collect()
     }
 
+    /// Whether a call other than the one that is being attempted may be waiting to bring stores to the file.
+    pub fn is_any_for_stores(&self, inode: InodeId) -> bool {
+        self.unparked_for_stores > 0
+            || self.on(inode).and_then(<[_]>::first).is_some_and(Waiter::is_for_stores)
+    }
+
     pub fn note_dropped_pages(&mut self, inode: InodeId, client: ClientId) {
         let first = self.parked.get_mut(&inode).into_iter().flatten().take_while(|it| it.is_for_stores());
         first.filter(|it| it.client == client).for_each(|it| it.has_dropped_pages = true);
@@ -128,11 +136,14 @@ impl Waiters {
 
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].
     pub fn unpark(&mut self, inode: InodeId) -> Vec<Waiter> {
-        self.parked.remove(&inode).unwrap_or_default()
+        let unparked = self.parked.remove(&inode).unwrap_or_default();
+        self.unparked_for_stores += unparked.partition_point(Waiter::is_for_stores);
+        unparked
     }
 
     pub fn uncount(&mut self, waiter: &Waiter) {
         self.bulk_bytes -= waiter.bulk_bytes();
+        self.unparked_for_stores -= usize::from(waiter.is_for_stores());
         if let Some((_, wanted)) = waiter.awaited_lock() {
             self.awaited_locks.remove(&(waiter.client, wanted.lock.owner, waiter.sequence));
         }

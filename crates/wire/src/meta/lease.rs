@@ -150,6 +150,10 @@ pub struct InodeInfo {
     /// owner must not grow the file.
     #[serde(default)]
     pub has_dirty_tail: bool,
+    /// In the reply to a truncate that asked for [ownership](super::AttributeChanges::then_own): it went ahead of no other
+    /// client's stores, so the owner's bytes are current.
+    #[serde(default)]
+    pub has_passed_no_stores: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

@@ -97,6 +97,7 @@ impl Volume {
             reported_loss: Default::default(),
             is_followed: false,
             has_dirty_tail: false,
+            has_passed_no_stores: false,
             unsynced: Default::default(),
         })
     }

@@ -399,6 +399,24 @@ fn a_truncate_under_undropped_pages_gets_the_file_ahead_of_the_writer_that_recal
     assert!(rig.answer(write).is_none());
 }
 
+#[test]
+fn a_truncate_is_told_whether_it_has_gone_ahead_of_another_hosts_stores() {
+    for want in [Want::Own, Want::WriteBack] {
+        let mut rig = Rig::new();
+        let inode = rig.make_written("file", CHUNK);
+        rig.call(C, acquire(inode, Want::Cache)).unwrap();
+        rig.peer(C).behaviour = Behaviour::Manual;
+        let changes = AttributeChanges { size: Some(0), then_own: true, ..AttributeChanges::default() };
+        let truncate = rig.send(A, Operation::SetAttributes { inode, changes });
+        rig.send(B, acquire(inode, want));
+        rig.peer(A).behaviour = Behaviour::Manual;
+        rig.notices(C).into_iter().for_each(|recall| rig.answer_notice(C, recall));
+        let info = info(rig.answer(truncate).unwrap());
+        assert!(matches!(mode(&info), LeaseMode::Owned(_)));
+        assert_eq!(info.has_passed_no_stores, want == Want::Own);
+    }
+}
+
 /// Processes that each hold the first byte of a file that has this many other locks, and wait for the next one's.
 fn close_ring_of_waits(processes: u64, other_locks: u64) -> Option<Response> {
     let mut rig = Rig::new();
