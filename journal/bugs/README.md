@@ -10,8 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [Truncates of a file that other hosts map stall all its calls for five seconds](truncate-held-up-other-hosts.md) | hang or crash |
-| [A `ZERO_RANGE` that the quota refuses has already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 
 ## Partly fixed
 
@@ -268,6 +266,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
+| [Truncates of a file that other hosts mapped stalled all its calls for five seconds](truncate-held-up-other-hosts.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
@@ -317,6 +316,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
 | [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
+| [A `ZERO_RANGE` that the quota refused had already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
