@@ -17,5 +17,8 @@ So each address now has 17 queues, and the caller's port chooses one.
 **The fix has not been through a run at full size.** Later attempts, on a machine that was short of processor time, ended before the first fault.
 
 **Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all. One host's flood can take 17 queues.
+We compared one queue for each address with 17, on a busy machine. Under one host's flood of up to 128,000 requests in flight, the manager kept its term in 11 runs of 11 with either.
+A server's longest silence rose from 0.3 s to 0.6 s. With 200,000 or more in flight, it lost its term in three runs of five with one queue, and in two with 17,
+so [a client can still overload it](../../docs/security.md). No run changed a chain.
 
 **Test.** `a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts` in `crates/manager/src/tests.rs`.
