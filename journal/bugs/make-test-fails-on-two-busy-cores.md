@@ -35,7 +35,9 @@ The threads of chaos then waited 2 to 13 ms.
 In the second, on a virtual machine whose other cores were overloaded, only `every_promise_holds_under_random_faults` failed among the tests on labs. Its calls took up to 26 s, and `catena remount` gave up four times.
 At each attempt some call of 1 to 6 s was in flight, so the serving process never quiesced within its 10 s. The old process went on serving, and no answer was wrong. That [has since been fixed](slow-calls-starved-an-upgrade.md).
 That test then ran twice on two cores that other work shared, and no upgrade was refused. One run passed. In the other, opening and mapping a file took 97 s, and so counted as a hang.
-It began 17 s before the upgrade, and the longest calls all came from that mount, nearly all of them through mappings. They may have queued for their one process's address space, but that has not been shown.
+Beside ten busy loops on two cores, such a call took 70 s, of which `open` took 0.1 s. The rest passed in the test's process that holds all of one mount's mappings.
+A page fault can hold its address space while it waits for the mount, and each change to that space waits for the fault. The process started a thread for each mapping, one at a time, and each start makes several changes.
+It now uses its threads again, and in two such runs the longest waits to map a file were 14 and 22 s.
 
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.

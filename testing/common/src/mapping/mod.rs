@@ -12,6 +12,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command};
+use std::sync::mpsc::{self, Sender};
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
@@ -89,7 +90,11 @@ impl Drop for Mapping {
 }
 
 /// The work of a [`Mapper`]'s process. Ends with its standard input.
+///
+/// Threads are used again. Starting one changes the address space several times, and each change can wait for another
+/// mapping's page fault. All those waits would count as time that the mount took to open the file.
 pub fn serve_mappings() -> Result<()> {
+    let (resting, idle_threads) = mpsc::channel();
     loop {
         let (mut space, mut flag) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))], [0]);
         let mut rights = RecvAncillaryBuffer::new(&mut space);
@@ -101,8 +106,25 @@ pub fn serve_mappings() -> Result<()> {
         let (Some(socket), Some(file)) = (descriptors.next(), descriptors.next()) else {
             return Err(Error::other("too many open files"));
         };
-        std::thread::spawn(move || serve(&socket.into(), file, flag == [1]));
+        let thread = idle_threads.try_recv().unwrap_or_else(|_| start_thread(resting.clone()));
+        thread.send((socket, file, flag == [1])).map_err(Error::other)?;
     }
+}
+
+/// The socket on which to serve a mapping, its file, and whether it is writable.
+type Job = (OwnedFd, OwnedFd, bool);
+
+/// After each job, the thread tells `resting` where to send it the next.
+fn start_thread(resting: Sender<Sender<Job>>) -> Sender<Job> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let own = sender.clone();
+    std::thread::spawn(move || {
+        for (socket, file, is_writable) in jobs {
+            let _ = serve(&socket.into(), file, is_writable);
+            let _ = resting.send(own.clone());
+        }
+    });
+    sender
 }
 
 /// Ends with an error when the other side closes the socket.
