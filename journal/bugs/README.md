@@ -314,6 +314,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |
 | [Python: SIGTERM could still lose writes that had returned](python-sigterm-misses-writes.md) | broken promise |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
+| [Races took a long search for a call that hangs](races-took-a-long-search-for-a-hang.md) | broken promise |
 | [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refused had already grown the file](refused-zero-range-grows-the-file.md) | broken promise |

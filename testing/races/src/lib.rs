@@ -6,6 +6,7 @@
 //! `check` can search all its orders for one that a single file on a single disk would explain.
 
 mod check;
+mod deadline;
 mod faults;
 mod history;
 mod host;

@@ -17,6 +17,7 @@ use clap::value_parser;
 use rand::SeedableRng;
 
 use crate::check::{Verdict, check};
+use crate::deadline::Deadline;
 use crate::faults::{Fault, Injector};
 use crate::host::{Access, Host, Interpreter};
 use crate::relay::Relay;
@@ -28,7 +29,7 @@ use crate::{Random, pauses, round};
 /// stand still, so each ordinary lane gets this many slow ones.
 const SLOW_LANES: u16 = 7;
 const PYTHON_HOSTS: usize = 3;
-/// A round that takes longer than this has hung.
+/// A round whose calls take longer than this has hung.
 const HANG: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -83,6 +84,7 @@ struct Stage {
     focus: Focus,
     next_seed: AtomicU64,
     until: Instant,
+    deadline: Deadline,
 }
 
 enum News {
@@ -147,11 +149,11 @@ fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
         let binary = binary.to_owned();
-        repeat(&stage, &reporter, move |Stage { lab, relay, frail: frail_host, .. }| {
+        repeat(&stage, &reporter, move |Stage { lab, relay, frail: frail_host, deadline, .. }| {
             let random = Random::seed_from_u64(seeds.next().expect("seeds do not run out"));
-            Injector { lab, relay, frail, frail_host: frail_host.as_ref(), binary: &binary, random }
-                .inject(fault)
-                .map(|()| News::Fault)
+            let frail_host = frail_host.as_ref();
+            let inject = || Injector { lab, relay, frail, frail_host, binary: &binary, random }.inject(fault);
+            deadline.apply_to(inject).map(|()| News::Fault)
         });
     }
     drop(reporter);
@@ -176,7 +178,7 @@ fn repeat(
 fn listen(config: &Config, stage: &Stage, news: &Receiver<Result<News>>) -> Result<Stats> {
     let (mut stats, began) = (Stats::default(), Instant::now());
     while stats.wrong == 0 || config.keep_going {
-        match news.recv_timeout((stage.until + HANG).saturating_duration_since(Instant::now())) {
+        match stage.deadline.receive(news) {
             Err(RecvTimeoutError::Disconnected) => break,
             Err(RecvTimeoutError::Timeout) => {
                 bail!("a call hangs; see {}", stage.lab.directory().logs().display())
@@ -266,13 +268,14 @@ impl Stage {
             frail: frail.transpose()?,
             next_seed,
             until,
+            deadline: Deadline::new(until + HANG),
         })
     }
 
     fn play(&self, cast: Cast) -> Result<News> {
         let seed = self.next_seed.fetch_add(1, Relaxed);
-        let (geometry, calls) =
-            round::play(seed, &self.focus, cast).with_context(|| format!("in round {seed}"))?;
+        let played = self.deadline.apply_to(|| round::play(seed, &self.focus, cast));
+        let (geometry, calls) = played.with_context(|| format!("in round {seed}"))?;
         let verdict = check(geometry, &calls);
         let mut counterexample = None;
         if let Verdict::Wrong(culprits) = &verdict {
