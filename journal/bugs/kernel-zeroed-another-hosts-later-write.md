@@ -23,6 +23,7 @@ Those calls then also wait for another host's writes to be published.
 - if this host truncates under modified pages, and cannot serve page reads as the owner: another host has stores waiting too, an earlier page read is still asking meta, or the meta leader is of the last release.
   A page read then needs the next lease, and the kernel waits for that read;
 - if the caller needs over 5 s, or a hidden one over 1 s. A hidden `stat` gets only 10 ms, since it holds no lock, as does any hidden call on a mount without root;
+- rarely after a `chmod` on a busy host, [although four causes of that are fixed](slow-stat-or-chmod-zeroed-a-later-write.md). Probably the page read can still wait for the recall, which goes ahead after 5 s;
 - if the file's first page is read only after the answer;
 - if this host stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 

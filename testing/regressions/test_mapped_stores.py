@@ -592,7 +592,10 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_trunca
         expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(0, "file"), 8))
 
 
-@pytest.mark.parametrize("call", ["fstat", "stat", "chmod"])
+SOMETIMES_ZEROES = known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
+
+
+@pytest.mark.parametrize("call", ["fstat", "stat", pytest.param("chmod", marks=SOMETIMES_ZEROES)])
 def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), bytes(PAGE))

@@ -19,6 +19,9 @@ use crate::{Client, Result, interrupt};
 
 /// The caller may get no core, or its page may be waiting for a chain.
 const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
+/// A leader of protocol version 7 may grant nothing better than a shared lease. But one such lease proves nothing: another
+/// thread may have got it, after a recall overtook the answer.
+const MAX_SHARED_LEASES: u32 = 8;
 
 /// The keepers of one file's lease.
 #[derive(Default)]
@@ -124,7 +127,7 @@ impl Core {
     }
 
     fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
-        let mut waited = Duration::ZERO;
+        let (mut waited, mut shared_leases) = (Duration::ZERO, 0);
         while !state.owns_only_for_stores() && waited < MAX_DROP_TIME_IN_TRUNCATE {
             if state.is_drop_held_up_by_truncate() {
                 if state.truncate_may_keep_lease() {
@@ -145,8 +148,8 @@ impl Core {
                 // The call may wait for the recall of a lease that another thread gets meanwhile.
                 state.pages.kept_by.take_if(|thread| *thread == std::thread::current().id());
                 self.ask_for_lease(inode, state, Want::Cache, Unsynced::Nothing)?;
-                // A leader of protocol version 7 may grant nothing better.
-                if state.is_shared() {
+                shared_leases += u32::from(state.is_shared());
+                if shared_leases == MAX_SHARED_LEASES {
                     break;
                 }
             }

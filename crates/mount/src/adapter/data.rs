@@ -189,7 +189,9 @@ impl Adapter {
                 // Past the end, the remembered size is too large. Preparing would make the kernel ignore the short answer
                 // that corrects it, and keep pages of zeros.
                 if request.offset < size {
-                    self.files.prepare_for_pages(node, size, || self.client.getattr(inode).errno())?;
+                    // `getattr` may ask meta, and so wait for a recall that waits for this read.
+                    self.files
+                        .prepare_for_pages(node, size, || self.client.published_attributes(inode).errno())?;
                 }
                 self.note_mapped(node);
                 read(ReadKind::PageCache)

@@ -44,8 +44,14 @@ impl Adapter {
     /// Call before `attributes` go into an answer. Their size may be replaced by a later one.
     pub(super) fn keep_last_page(&self, attributes: &mut Attributes, call: SizedCall) -> Option<Keeper> {
         let Attributes { inode, size, .. } = *attributes;
-        let is_zeroed = |node| call == SizedCall::Truncate || self.is_longer_than(inode, node, size);
-        if !is_inside_a_page(size) || !self.mapped_nodes(inode).into_iter().any(is_zeroed) {
+        let is_zeroed = |node| match call {
+            SizedCall::Truncate => is_inside_a_page(size),
+            // A short page read may lower the kernel's size before the caller runs. The answer then raises it, and the
+            // kernel zeroes from the lower size on.
+            SizedCall::OtherSetattr => true,
+            SizedCall::Stat => is_inside_a_page(size) && self.is_longer_than(inode, node, size),
+        };
+        if !self.mapped_nodes(inode).into_iter().any(is_zeroed) {
             return None;
         }
         let _turn = (call == SizedCall::Stat).then(|| self.turns.for_stat(inode));
@@ -71,11 +77,11 @@ impl Adapter {
         })))
     }
 
-    /// The kernel may have ignored the smaller size in an earlier answer.
+    /// Once the file has shrunk, only the kernel knows which answers it has ignored.
     fn is_longer_than(&self, inode: InodeId, node: u64, size: u64) -> bool {
         let remembered = || self.growth.remembered_size(inode, node);
         self.files.was_told_more_than(node, size)
-            || (self.files.may_be_longer_than(node, size) && remembered().is_some_and(|it| it > size))
+            || (self.files.has_shrunk(node) && remembered().is_some_and(|it| it > size))
     }
 
     fn mapped_nodes(&self, inode: InodeId) -> Vec<u64> {

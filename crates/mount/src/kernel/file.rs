@@ -33,6 +33,10 @@ pub struct KernelFile {
     /// The kernel may have ignored an answer that lowered `latest`.
     #[serde(skip)]
     pub may_exceed_latest: bool,
+    /// `latest` has been lowered at some time. No answer proves that the kernel has followed: it can ignore any short page
+    /// read, and a slow thread can apply an earlier, larger size afterwards.
+    #[serde(skip)]
+    pub has_shrunk: bool,
     /// A smaller size was reported during a raise, so the kernel may yet fall below `latest`.
     #[serde(skip)]
     pub may_fall_below_latest: bool,
@@ -167,6 +171,7 @@ impl KernelFile {
 
     pub fn set_latest(&mut self, size: u64) {
         self.may_exceed_latest |= size < self.latest;
+        self.has_shrunk |= size < self.latest;
         self.latest = size;
         if self.may_exceed_latest {
             self.lowered_to = Some(self.lowered_to.map_or(size, |earlier| earlier.min(size)));
@@ -241,7 +246,7 @@ impl SavedFile {
                 // The time of the last write is not saved.
                 state.written_at = Some(now);
                 (state.may_exceed_latest, state.lowered_to) = (true, Some(state.min_size));
-                state.long_writes.has_come = true;
+                (state.has_shrunk, state.long_writes.has_come) = (true, true);
                 (node, Box::new(Self { state, resizing: None, saved, failed_write: None }))
             })?;
         let mut files = HashMap::<_, Box<Self>>::with_capacity(count);

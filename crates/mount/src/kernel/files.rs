@@ -364,7 +364,12 @@ impl Files {
     }
 
     pub fn was_told_more_than(&self, node: u64, size: u64) -> bool {
-        self.table.lock().get(&node).is_some_and(|file| size < file.state().latest)
+        let is_longer = |file: &KernelFile| size < file.latest || file.sizes.is_being_raised_past(size);
+        self.table.lock().get(&node).is_some_and(|file| is_longer(file.state()))
+    }
+
+    pub fn has_shrunk(&self, node: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| file.state().has_shrunk)
     }
 
     pub fn may_be_longer_than(&self, node: u64, size: u64) -> bool {

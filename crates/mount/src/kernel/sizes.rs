@@ -133,6 +133,10 @@ impl Sizes {
         self.raising.push(size);
     }
 
+    pub fn is_being_raised_past(&self, size: u64) -> bool {
+        self.raising.iter().any(|&raising| raising > size)
+    }
+
     pub fn end_raise(&mut self, size: u64) {
         if let Some(index) = self.raising.iter().position(|&raising| raising == size) {
             self.raising.swap_remove(index);

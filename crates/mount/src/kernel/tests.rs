@@ -339,3 +339,14 @@ fn so_it_does_if_a_second_stat_has_seen_the_growth_before_its_announcement() {
     assert!(has_dropped());
     assert_eq!(files.nodes_to_raise(FILE, 1000), [node]);
 }
+
+#[test]
+fn a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size() {
+    let process = Process::first();
+    let node = process.look_up("file", &file(72));
+    assert!(process.files.was_told_more_than(node, 8) && !process.files.has_shrunk(node));
+    process.files.note_end_of_pages(node, 8, true);
+    process.files.note_forced_update(node, 1, &file(8));
+    assert!(!process.files.was_told_more_than(node, 8) && process.files.has_shrunk(node));
+    assert!(process.crash().files.has_shrunk(node));
+}

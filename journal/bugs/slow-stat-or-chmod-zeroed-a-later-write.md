@@ -1,0 +1,21 @@
+# On a busy host, a `stat` or a `chmod` still zeroed another host's later write
+
+**Status:** fixed. **Kind:** lost data. **Area:** the kernel's cache.
+
+**How it showed.** The test of [an earlier fix](kernel-zeroed-another-hosts-later-write.md) failed in 11 runs of 90 on a machine with a load of 400. A mapping showed a write, zeros, and that write again.
+
+**Cause.** A log of every answer to the kernel showed four ways in which the lease had gone back before the kernel zeroed the page.
+
+- The mount took a short page read as proof that the kernel had the smaller size, and kept no lease for the next answer. The kernel ignores such a read if another answer has overtaken it.
+- A `chmod` was answered with the present size. Before its caller ran, a short page read lowered the kernel's size. The answer raised it again, and the kernel zeroed from the lower size on.
+- The client gave up on a lease for pages as soon as it found a shared lease, which another thread had got.
+- After a `chmod`, a page read waited for the recall, the recall for the kernel, and the kernel for that read, until the recall went ahead after 5 s. We infer that the read's `getattr` was asking meta, since the test failed far less often once it no longer could.
+
+**Fix.** Once a file has shrunk, the mount asks the kernel for its size before it answers a `stat`. Every `chmod`, `chown` or `utimes` of an open file with pages keeps the lease.
+The client asks for that lease up to eight times, and a page read takes the size from its own lease.
+
+**Cost.** A `stat` of a file that is open, has had pages and has shrunk takes one more call to the kernel. A `chmod`, `chown` or `utimes` of any open file with pages gets a lease for pages, and holds up recalls until its caller has had a core.
+
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter` in `testing/regressions/test_mapped_stores.py`, which shows the bug only on a busy machine.
+`a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size` in `crates/mount/src/kernel/tests.rs` covers the first cause.
+The case with `chmod` has failed once since, in some 75 runs, and is marked as part of the earlier bug, which is still open.
