@@ -290,3 +290,16 @@ fn names_that_were_fetched_ahead_or_known_to_be_absent_are_never_stale() {
         assert_eq!([number, number + 1].map(|number| find(&walker, number)), [Some(made[number + 1]), None]);
     }
 }
+
+#[test]
+fn a_punch_refuses_the_lease_keeper_of_another_file() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    let (punched, other) = (File::open(&client, "punched"), File::open(&client, "other"));
+    punched.write(0, b"kept");
+    let mut keeper = client.lease_keeper(other.inode).unwrap();
+    let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    let outcome = client.fallocate_and_keep(punched.handle, 1, 2, mode, Some(&mut keeper));
+    assert_eq!(errno(outcome), Some(libc::EBADF));
+    assert_eq!(punched.read(0, 4), b"kept");
+}

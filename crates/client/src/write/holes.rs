@@ -49,6 +49,9 @@ impl Client {
             return Err(Errno::OPNOTSUPP.into());
         }
         self.change(handle, |file| {
+            if keeper.as_ref().is_some_and(|keeper| keeper.inode() != file.inode.id) {
+                return Err(Errno::BADF.into());
+            }
             let range = range_of(offset, length)?;
             if mode.contains(FallocateFlags::PUNCH_HOLE) {
                 self.core.deallocate(&file.inode, &range)?;
