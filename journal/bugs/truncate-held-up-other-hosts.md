@@ -1,6 +1,6 @@
-# Truncates of a file that other hosts mapped stalled all its calls for five seconds
+# Truncates of a file that other hosts map can stall all its calls
 
-**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** partly fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** First in `catena-test upgrade`, 30 s after its last step. It needed no fault. One host truncated a file again and again, another wrote it, and three
 called `stat` and loaded from mappings. Every call on that file then stalled for 5 s, about ten times a minute. Other files went on.
@@ -11,10 +11,17 @@ The stacks of seven stalls showed two ways in which that read waited for the rec
 - It was queued behind a write of the same host, which waited at meta behind the call that had caused the recall. A truncate or a punch excludes writes by the kernel's inode lock, but a `stat` takes no lock.
 - It waited for a second `stat` to get a lease, though the first had got one. The second waited for the recall to be answered.
 
-Mending only the second had left the stalls as they were.
+Mending only the second had left the stalls as they were. With both mended, about one run of the test in five still stalled, in a third way:
+a page read whose lease had ended asked meta again, and the host's own truncate meanwhile began to keep a lease.
 
-**Fix.** Such a `stat` now takes turns with the host's own writes, punches and changes of attributes (`crates/mount/src/kernel/turns.rs`). A page read goes on as soon as there is a lease for it.
+**Fix.** Such a `stat` now takes turns with the host's own writes, punches and changes of attributes (`crates/mount/src/kernel/turns.rs`). A page read goes on as soon as there is a lease for it, and no lease is kept while any page read is asking meta.
+
+At first the turns added a stall of 5 s on a host that also stored. Its truncate waited for a `stat`, whose caller waited for a write-back, which the kernel holds back during a truncate. A truncate now waits for only 0.25 s.
+
+**What remains.** If hosts also store to their mappings, all calls on the file can still stall, for 20 s. That is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md).
+We have not traced why they do not stop. It happened before these fixes too.
 
 **Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.
 
-**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py`.
+**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` is expected to fail, though not every time.
+`a_truncate_soon_goes_ahead_of_a_stat_that_waits_for_it` is in `turns.rs`.

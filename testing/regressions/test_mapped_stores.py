@@ -1060,7 +1060,9 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
 
 
-def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab):
+@known_issue("truncate-held-up-other-hosts", sometimes=True)
+@pytest.mark.parametrize("has_stores", [False, True])
+def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"a" * MIB)
     populate_read, end = 22, time.monotonic() + 12
@@ -1081,6 +1083,11 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab):
         attempt(mapping.advise, populate_read)
         mapping.unmap()
 
+    def store(descriptor):
+        mapping = Mapping(descriptor, 16 * PAGE)
+        mapping.store(random.randrange(16 * PAGE), b"s")
+        mapping.unmap()
+
     def longest(mount, call):
         flags, times = os.O_RDONLY if call is load else os.O_RDWR, [0]
         descriptor = os.open(lab.path(mount, "file"), flags)
@@ -1091,5 +1098,6 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab):
         return max(times)
 
     jobs = [(0, truncate), (1, write), *[(mount, load) for mount in range(3)] * 3]
+    jobs += [(1, truncate), (1, store), (1, store)] * has_stores
     found = max(job.result(90) for job in [in_process(longest, *job) for job in jobs])
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")

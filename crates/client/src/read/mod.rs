@@ -50,7 +50,7 @@ impl Client {
             Cached::Nothing => core.read_to_end(&file, state, offset, into),
             Cached::LeaseEnded => Ok(None),
         };
-        core.under_lease(&file, &wanted.range, attempt).map_err(Error::for_open_file)
+        core.under_lease(&file, &wanted.range, |_| (), attempt).map_err(Error::for_open_file)
     }
 
     /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes.
@@ -73,7 +73,19 @@ impl Client {
             }
             Cached::LeaseEnded => Ok(None),
         };
-        core.under_lease(&file, &wanted.range, attempt).map_err(Error::for_open_file)
+        // A page read whose lease has ended asks meta again, so no keeper may begin until it has its answer.
+        let mut is_asking = false;
+        let before_asking = |state: &mut State| {
+            if matches!(read_kind, ReadKind::PageCache) && !std::mem::replace(&mut is_asking, true) {
+                state.pages.keepers.asking_reads += 1;
+            }
+        };
+        let outcome = core.under_lease(&file, &wanted.range, before_asking, attempt);
+        if is_asking {
+            file.inode.state.lock().pages.keepers.asking_reads -= 1;
+            file.inode.changed.notify_all();
+        }
+        outcome.map_err(Error::for_open_file)
     }
 }
 
@@ -88,15 +100,16 @@ impl Core {
     /// Reads from the chains, whatever the cache holds.
     pub fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
         let range = offset..offset.saturating_add(into.len() as u64);
-        self.under_lease(file, &range, |state| self.read_to_end(file, state, offset, into))
+        self.under_lease(file, &range, |_| (), |state| self.read_to_end(file, state, offset, into))
     }
 
     /// Repeats `attempt` until an attempt has begun and ended under the same lease. `attempt` returns `None` if it saw
-    /// the lease end.
+    /// the lease end. `before_asking` is called before each attempt that may ask meta.
     fn under_lease<T>(
         self: &Arc<Self>,
         file: &OpenFile,
         range: &Range<u64>,
+        mut before_asking: impl FnMut(&mut State),
         mut attempt: impl FnMut(&mut Guard<'_>) -> Result<Option<T>>,
     ) -> Result<T> {
         let inode = &file.inode;
@@ -107,6 +120,9 @@ impl Core {
         let mut attempts = 0;
         loop {
             file.check_reads(&state)?;
+            if !state.allows(Want::Cache) || state.is_mode_ending() {
+                before_asking(&mut state);
+            }
             attempts += 1;
             if attempts > MAX_SHARED_ATTEMPTS {
                 inode.wait_while(&mut state, State::is_mode_ending)?;

@@ -71,7 +71,7 @@ impl Adapter {
             _ => return Ok(None),
         };
         let inode = self.nodes.inode(node);
-        Ok(Some(self.turns.for_change(inode, node, request.header.unique, |wait| {
+        Ok(Some(self.turns.for_change(inode, node, request.header.unique, is_truncate, |wait| {
             // The `stat` may need a drop, which a truncate holds up already.
             if is_truncate { self.client.while_truncating(inode, wait) } else { wait() }
         })))

@@ -12,6 +12,8 @@ use parking_lot::{Condvar, Mutex};
 
 /// The other call may be waiting for a server that is down. Going ahead of it risks only a delay.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+/// The kernel writes no page back during a truncate, and the `stat`'s caller may be waiting for just that.
+const MAX_WAIT_IN_TRUNCATE: Duration = Duration::from_millis(250);
 
 /// The calls that have their turn, and the `stat`s that wait for theirs.
 #[derive(Default)]
@@ -52,6 +54,7 @@ impl Turns {
         inode: InodeId,
         node: u64,
         request: u64,
+        is_truncate: bool,
         around_wait: impl FnOnce(&dyn Fn()),
     ) -> Turn {
         // A later part of the same write may have begun, and be waiting for this one.
@@ -63,9 +66,10 @@ impl Turns {
         let mut calls = self.calls.lock();
         if must_wait(&mut calls) {
             drop(calls);
+            let max_wait = if is_truncate { MAX_WAIT_IN_TRUNCATE } else { MAX_WAIT };
             around_wait(&|| {
                 let mut calls = self.calls.lock();
-                self.changed.wait_while_for(&mut calls, must_wait, MAX_WAIT);
+                self.changed.wait_while_for(&mut calls, must_wait, max_wait);
                 calls.push(call);
                 // An earlier part of the same write may have had no core yet.
                 self.changed.notify_all();
@@ -113,13 +117,26 @@ mod tests {
         let turns = Arc::new(Turns::default());
         let waits = |inode, request| {
             let mut has_waited = false;
-            turns.for_change(inode, 7, request, |_| has_waited = true);
+            turns.for_change(inode, 7, request, false, |_| has_waited = true);
             has_waited
         };
-        let second_part = turns.for_change(FILE, 7, 20, |wait| wait());
+        let second_part = turns.for_change(FILE, 7, 20, false, |wait| wait());
         turns.calls.lock().push((FILE, Call::Stat));
         assert_eq!([waits(FILE, 10), waits(FILE, 30), waits(InodeId(8), 30)], [false, true, false]);
         drop(second_part);
         assert!(waits(FILE, 10));
+    }
+
+    #[test]
+    fn a_truncate_soon_goes_ahead_of_a_stat_that_waits_for_it() {
+        let turns = Arc::new(Turns::default());
+        let _stat = turns.for_stat(FILE);
+        let is_quick = |_| {
+            let began = std::time::Instant::now();
+            turns.for_change(FILE, 7, 10, true, |wait| wait());
+            began.elapsed() < MAX_WAIT
+        };
+        // A busy machine may delay any one attempt.
+        assert!((0..5).any(is_quick));
     }
 }
