@@ -30,7 +30,8 @@ Those calls then also wait for another host's writes to be published.
 We see one way to close the first gap, and have not built it. The truncate could answer with its size rounded up to a page, so that the kernel zeroes nothing.
 But the kernel would then remember a size that the file never had, and a hidden caller's write or truncate at that size would be refused as [ambiguous](../../docs/semantics.md#ambiguous-writes-and-truncates).
 
-**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. In the last, two hosts have modified pages. It is expected to fail, and may pass.
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. The last three truncate under modified pages. They are expected to fail, and may pass:
+with only one host's pages modified, one run in thirty failed on a busy machine.
 `test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.
 No test shows a punch whose caller is too slow. The caller would have to stall inside the kernel, between the answer and the zeroing, where no signal stops it.
 A busy core delays it there, but not reliably for seconds.

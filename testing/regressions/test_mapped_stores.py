@@ -616,6 +616,7 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_s
     expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
 
 
+@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
@@ -662,6 +663,7 @@ def expect_no_zeros_after_slow_truncates(lab, modify):
         assert os.pread(theirs, 1, 0) + os.pread(theirs, 8, 64) == b"s" + number(5)
 
 
+@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 @pytest.mark.parametrize("age", ["new", "old"])
 def test_a_slow_truncate_under_a_modified_page_does_not_zero_another_hosts_later_write(lab, age):
     def modify(name):
