@@ -18,8 +18,10 @@ a page read whose lease had ended asked meta again, and the host's own truncate 
 
 At first the turns added a stall of 5 s on a host that also stored. Its truncate waited for a `stat`, whose caller waited for a write-back, which the kernel holds back during a truncate. A truncate now waits for only 0.25 s.
 
-**What remains.** If hosts also store to their mappings, all calls on the file can still stall, for 20 s. That is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md).
-We have not traced why they do not stop. It happened before these fixes too.
+**What remains.** If hosts also store to their mappings, all calls on the file can still stall. Stalls of both lengths were seen before the fixes too.
+
+- For 5 s. A truncate waits for a recall to be answered, the recall for a `stat`'s caller, and that caller for a write-back, which the kernel holds back during the truncate.
+- For 20 s, which is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md). We have not traced why meta does not end that wait.
 
 **Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.
 
