@@ -18,4 +18,4 @@ The client asks for that lease up to eight times, and a page read takes the size
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter` in `testing/regressions/test_mapped_stores.py`, which shows the bug only on a busy machine.
 `a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size` in `crates/mount/src/kernel/tests.rs` covers the first cause.
-The case with `chmod` has failed once since, in some 75 runs, and is marked as part of the earlier bug, which is still open.
+The case with `chmod` still failed in 2 runs of 15 under a load of 400, while the other two passed. It is marked as part of the earlier bug, which is still open.

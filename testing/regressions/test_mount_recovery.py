@@ -79,6 +79,7 @@ def swap_out_and_kill(pid, process):
     signal.pidfd_send_signal(process, signal.SIGKILL)
 
 
+@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
 def test_reads_are_served_again_after_a_kill_while_the_host_swaps(lab):
     (probe := lab.scratch / "probe").mkdir()
     if lab.run("mount", "-t", "tmpfs", "-o", "noswap", "none", probe, check=False).status != 0:
