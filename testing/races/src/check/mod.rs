@@ -38,8 +38,13 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
         return Verdict::Wrong(vec![index]);
     }
     let inodes = BTreeSet::from_iter(calls.iter().filter_map(|call| call.inode));
+    let listed = calls.iter().flat_map(|call| match &call.answer {
+        Answer::Entries(entries) => &entries[..],
+        _ => &[],
+    });
+    let seen = BTreeSet::from_iter(listed.map(|entry| entry.1).chain(inodes.iter().copied()));
     let steps_on_names = |call: &Call| match was_cut_short(call) {
-        true => names::steps_if_done(call, &inodes),
+        true => names::steps_if_done(call, &seen),
         false => names::steps(call),
     };
     let mut verdicts = vec![judge::<names::Names>(events(calls, steps_on_names))];

@@ -269,6 +269,16 @@ fn a_change_that_a_crash_failed_may_take_effect_only_during_its_call_and_a_read_
 }
 
 #[test]
+fn a_create_that_a_crash_failed_may_have_made_a_file_that_only_a_listing_shows() {
+    let open = Request::Open('a', Opening { create: true, ..Opening::default() });
+    let failed = call(0, 2..3, open, Answer::Failed(libc::EIO));
+    let create = Call { is_frail: true, may_crash: true, inode: None, ..failed };
+    let list = |time| Call { inode: None, ..call(1, time, Request::List, Answer::Entries(vec![('a', 8)])) };
+    assert!(is_explained(SMALL, &[create.clone(), list(4..5)]));
+    assert!(!is_explained(SMALL, &[list(0..1), create]));
+}
+
+#[test]
 fn a_truncate_that_fails_after_a_failed_write_reports_no_loss_of_a_later_write() {
     let crashing = |call| Call { is_frail: true, may_crash: true, ..call };
     let history = |closed| {
