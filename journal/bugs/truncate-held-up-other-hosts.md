@@ -17,10 +17,11 @@ a page read whose lease had ended asked meta again, and the host's own truncate 
 **Fix.** Such a `stat` now takes turns with the host's own writes, punches and changes of attributes (`crates/mount/src/kernel/turns.rs`). A page read goes on as soon as there is a lease for it, and no lease is kept while any page read is asking meta.
 
 At first the turns added a stall of 5 s on a host that also stored. Its truncate waited for a `stat`, whose caller waited for a write-back, which the kernel holds back during a truncate. A truncate now waits for only 0.25 s.
+That caller had mostly gone on to `mmap` the file, so the lease is no longer kept for a caller that waits in `mmap`.
 
 **What remains.** If hosts also store to their mappings, all calls on the file can still stall. Stalls of both lengths were seen before the fixes too.
 
-- For 5 s. A truncate waits for a recall to be answered, the recall for a `stat`'s caller, and that caller for a write-back, which the kernel holds back during the truncate.
+- For 5 s, though no run has shown it since the last change. A truncate waits for a recall to be answered, the recall for a `stat`'s caller, and that caller for a write-back, which the kernel holds back during the truncate.
 - For 20 s, which is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md). We have not traced why meta does not end that wait.
 
 **Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.

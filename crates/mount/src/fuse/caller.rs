@@ -134,10 +134,12 @@ pub fn await_progress(thread: u32) {
 /// As [`await_progress`], for an answer that has the thread zero part of a page, for which it may have to wait.
 pub fn await_zeroing(thread: u32, may_wait: impl Fn() -> bool) {
     let Some(first) = run_time(thread) else { return };
+    // `mmap` gets no such answer. It often follows a `stat`, and waits for pages too.
+    let may_zero = |call: &str| !call.starts_with('-') && !call.starts_with(&format!("{} ", libc::SYS_mmap));
     let awaits_page = || {
         // The function is "0" if the thread has just woken, and the call is -1 in a page fault.
         read(thread, "wchan").is_ok_and(|it| it == "0" || it.contains("folio") || it.contains("page"))
-            && read(thread, "syscall").is_ok_and(|call| !call.starts_with('-'))
+            && read(thread, "syscall").is_ok_and(|call| may_zero(&call))
     };
     let is_at_work = || match ThreadState::of(&directory(thread)) {
         ThreadState::Runnable => true,
