@@ -15,6 +15,7 @@ The other faults were found by reading, and the first of them was then shown by 
 
 **Fix.** The first test now limits drops by the number of their write-backs. It keeps its 40 s for all other time, and for the mappings' first pass.
 The 40 s also cover the drops, less the time for which the mount's threads have waited for a core, so slow write-backs still fail on a quiet machine.
+The test of a shared checkpoint that fills the cluster once took over its 240 s, and now discounts such waits too.
 The others look only at what was logged after the power cut, wait for the condition that they had assumed, or repeat a set-up that was too slow.
 
 **Test.** Those tests, in `testing/regressions/test_mapped_stores.py`, `testing/regressions/test_old_stores.py`, `testing/regressions/test_mount_recovery.py`, `testing/regressions/test_stalled_calls.py` and `testing/regressions/test_snapshot_limits.py`.

@@ -1,6 +1,5 @@
 """A store to a mapping is in the file once it has been synced, or else the sync fails."""
 
-import contextlib
 import ctypes
 import errno
 import fcntl
@@ -10,7 +9,6 @@ import re
 import signal
 import struct
 import time
-from pathlib import Path
 
 import pytest
 from harness import (
@@ -232,15 +230,6 @@ def test_hosts_count_together_in_a_mapping_under_a_lock(lab):
     )
 
 
-def seconds_without_a_core(pid):
-    """How long the process's present threads have been ready to run, but have had to wait."""
-    nanoseconds = 0
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            nanoseconds += int((thread / "schedstat").read_text().split()[1])
-    return nanoseconds / 1e9
-
-
 @pytest.mark.parametrize("use", ["loads", "stores"])
 def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     lab.up()
@@ -281,7 +270,7 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
             seconds += time.monotonic() - began
     expect(isinstance(writes := writer.outcome(0), int), f"the writer ends with {writes!r}")
     # Drops have no excuse but a busy machine.
-    whole, waits = time.monotonic() - first_began, seconds_without_a_core(lab.pid("mount-0"))
+    whole, waits = time.monotonic() - first_began, lab.seconds_without_a_core("mount-0")
     expect(whole - waits < 40, f"the writes took {whole:.0f} s, and waits for a core explain {waits:.0f} s")
     outcomes = [call.outcome(40) for call in scans]
     expect(outcomes == [None] * 4, f"the mappings end with {outcomes}")

@@ -1,5 +1,6 @@
 """A real cluster, driven through `catena lab` and the operator's commands."""
 
+import contextlib
 import importlib
 import json
 import os
@@ -114,6 +115,15 @@ class Lab:
         # A busy machine reuses an id within seconds. A node's processes are in the session of its first.
         is_ours = session == first["id"] and (pid != session or start_tick == first["start_tick"])
         return is_ours and (state not in "ZX" or threads > 1)
+
+    def seconds_without_a_core(self, *nodes):
+        """How long the nodes' present threads have been ready to run, but have had to wait."""
+        nanoseconds = 0
+        for node in nodes:
+            for thread in Path(f"/proc/{self.pid(node)}/task").iterdir():
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    nanoseconds += int((thread / "schedstat").read_text().split()[1])
+        return nanoseconds / 1e9
 
     def command_line(self, node):
         return Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")[:-1]
