@@ -271,6 +271,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
+| [A write-back at the largest offset overflowed](write-back-at-the-largest-offset-overflowed.md) | hang or crash |
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
 | [A write waited 20 s for another host's stores](write-waited-for-another-hosts-stores.md) | hang |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |

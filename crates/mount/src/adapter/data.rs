@@ -270,6 +270,9 @@ impl Adapter {
     ) -> Result<Option<WriteOut>> {
         let written = WriteOut { size: request.size, _pad: 0 };
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
+        if request.offset > catena_types::MAX_FILE_BYTES {
+            return Err(Errno::FBIG);
+        }
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
