@@ -1,7 +1,7 @@
 # What the bug fixes cost the main job
 
 **Summary.** [The bug fixes](bugs/README.md) added calls to meta, waits for the kernel's pages, and checks on the drives. We ran the training job before and after
-them. It lost about 8% of its throughput, and takes about 10% more processor time for each byte. Its checkpoint did not change measurably. That job does not show the dearer fixes,
+them. In one comparison it lost about 8% of its throughput, and took about 10% more processor time for each byte. In the last, the difference was within the noise. Its checkpoint did not change measurably. That job does not show the dearer fixes,
 which affect [hosts that share a changing file](../docs/limits.md#what-consistency-costs). Each bug's entry gives its own cost.
 
 The command was `testing/measure/from-drives train`, on one otherwise idle 32-core AMD EPYC VM. That VM was slower than the one in [Results](../docs/results.md), so compare only within this table.
@@ -24,3 +24,15 @@ The fixes from `bd489013` to `f190f911`, did not change that job. The VM was sho
 |---|---|---|
 | Training throughput, GiB/s | 3.90, 6.34, 6.45 | 6.44, 6.51, 6.50 |
 | Checkpoint during that job, GiB/s | 1.27, 2.32, 2.60 | 2.14, 2.66, 2.64 |
+
+The last comparison was with `874a5aab`, after which only the handling of truncated, mapped files and of invalid requests changed. The VM was short of processor time during the first run of each.
+
+| From the drives, in the order of the runs | `ad02260` | `874a5aab` |
+|---|---|---|
+| Training throughput, GiB/s | 3.23, 6.31, 7.00 | 5.17, 6.62, 6.36 |
+| Read latency, p99.9, ms | 340, 217, 259 | 264, 279, 222 |
+| Checkpoint during that job, GiB/s | 1.02, 2.58, 2.89 | 1.82, 2.63, 2.77 |
+| Mapped reads alone, GiB/s | 3.33, 3.57, 3.60 | 3.27, 3.83, 3.45 |
+| Small calls alone, GiB/s | 6.91, 7.61, 7.40 | 6.51, 7.10, 7.25 |
+| One `read` for each sample, alone, GiB/s | 9.69, 10.22, 9.02 | 9.52, 9.70, 10.51 |
+| CPU seconds for each GiB | 3.78, 3.09, 3.06 | 3.52, 3.07, 3.13 |

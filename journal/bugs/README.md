@@ -46,7 +46,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
-| [`make test` can fail on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
@@ -302,6 +301,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |
+| [`make test` failed on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |

@@ -1,6 +1,6 @@
-# `make test` can fail on two busy cores
+# `make test` failed on two busy cores
 
-**Status:** partly fixed. **Kind:** broken promise. **Area:** other.
+**Status:** fixed. **Kind:** broken promise. **Area:** other.
 
 **How it showed.** `make test` was confined to two cores of a busy machine, and four tests failed, although the same commit passed on 30 cores. Two later runs failed in new ways.
 
@@ -31,7 +31,7 @@ That thread has its own connections, and shares no queue with reads or writes. I
 **Fix.** With fewer than eight cores, `scripts/test` runs chaos, the fleet and the races one at a time, after the other tests on labs. Conformance follows, and then the unit tests. No test's limits or workload changed.
 The threads of chaos then waited 2 to 13 ms.
 
-**What remains.** No run on two cores has yet passed as a whole. Of two runs with that fix, the first failed in [a wrong test](two-checks-rejected-correct-runs.md), since replaced, and in pjdfstest because `TMPDIR` was too long for a socket's path.
+**After that fix.** Of two runs with it, the first failed in [a wrong test](two-checks-rejected-correct-runs.md), since replaced, and in pjdfstest because `TMPDIR` was too long for a socket's path.
 In the second, on a virtual machine whose other cores were overloaded, only `every_promise_holds_under_random_faults` failed among the tests on labs. Its calls took up to 26 s, and `catena remount` gave up four times.
 At each attempt some call of 1 to 6 s was in flight, so the serving process never quiesced within its 10 s. The old process went on serving, and no answer was wrong. That [has since been fixed](slow-calls-starved-an-upgrade.md).
 That test then ran twice on two cores that other work shared, and no upgrade was refused. One run passed. In the other, opening and mapping a file took 97 s, and so counted as a hang.
@@ -39,7 +39,10 @@ Beside ten busy loops on two cores, such a call took 70 s, of which `open` took 
 A page fault can hold its address space while it waits for the mount, and each change to that space waits for the fault. The process started a thread for each mapping, one at a time, and each start makes several changes.
 It now uses its threads again, and in two such runs the longest waits to map a file were 14 and 22 s.
 
+The next run failed in one test, because [a sweep was not repeated](failed-sweep-kept-a-dead-writers-chunks.md). With that fixed, `make test` passed on two cores in 36 minutes, while the machine's other cores had a load of up to 560.
+That is one pass, so it does not show that no rarer failure is left.
+
 The mount no longer assumes that a caller [acts on a truncate's answer](size-raised-before-a-starved-truncate.md) within a second, unless that caller is [hidden](hidden-caller-races-with-a-refusal-or-a-truncate.md),
 or that it [hears of a last `close`](busy-host-kept-a-closed-lock.md) within one. No failure had been traced to these.
 
-**Test.** None for what remains, which needs a machine so overloaded that the other tests would fail too. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
+**Test.** `taskset -c 0,1 make test`. The product's first three have tests, named in their files, and the hedges have `a_slow_handshake_gives_the_others_more_time_but_only_briefly` in `crates/chunk-client/src/liveness.rs`. For the checker, `a_store_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_the_sync_ends` in `testing/chaos/src/workloads/overwrite.rs`.
