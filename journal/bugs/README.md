@@ -36,6 +36,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
+| [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
@@ -233,7 +234,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
-| [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |
 | [During an upgrade, meta waited 5 s for storage servers that were up](meta-waited-for-servers-of-the-previous-release.md) | hang or crash |
 | [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang or crash |
