@@ -10,6 +10,7 @@ mod drives;
 mod faults;
 mod frozen_chunks;
 mod fsck;
+mod keepers;
 mod late_changes;
 mod layouts;
 mod leases;
