@@ -210,6 +210,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A program whose name is not ASCII could not be killed during an outage](caller-with-a-cut-name-could-not-be-killed.md) | hang or crash |
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
+| [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
 | [One corrupt block and a rejoin blocked a chunk for ever](corrupt-block-and-rejoin-blocked-a-chunk.md) | hang or crash |
 | [If the recovery table had ever been full, the next crash ended the mount](crash-after-a-full-recovery-table-ends-the-mount.md) | hang or crash |

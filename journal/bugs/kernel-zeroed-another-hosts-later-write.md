@@ -32,6 +32,7 @@ But the kernel would then remember a size that the file never had, and a hidden 
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. The last three truncate under modified pages. They are expected to fail, and may pass:
 with only one host's pages modified, one run in thirty failed on a busy machine.
-`test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` there compares the mapping with the file.
+`a_truncate_under_modified_pages_keeps_its_lease_though_a_recall_has_begun` in `crates/catena/tests/files/keepers.rs` plays the kernel, and must pass.
+`test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` in `test_mapped_stores.py` compares the mapping with the file.
 No test shows a punch whose caller is too slow. The caller would have to stall inside the kernel, between the answer and the zeroing, where no signal stops it.
 A busy core delays it there, but not reliably for seconds.

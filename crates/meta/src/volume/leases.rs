@@ -253,7 +253,11 @@ impl Volume {
     pub(super) fn do_readers_wait(&self, client: ClientId, inode: InodeId) -> bool {
         let storing = self.waiters.with_stores(inode);
         let is_unused = |&right: &Right| {
-            let is_stopped = |holder| right == Right::Cached && storing.contains(&holder);
+            // The client may have missed its grant of ownership, and so still be under its cached lease.
+            let is_stopped = |holder| {
+                (right == Right::Cached && storing.contains(&holder))
+                    || (right == Right::Owned && holder == client)
+            };
             !self.may_be_unreclaimed(inode, right) && self.leases.holders_of(inode, right).all(is_stopped)
         };
         storing.contains(&client) && Right::MODES.iter().all(is_unused)

@@ -417,6 +417,26 @@ fn a_truncate_is_told_whether_it_has_gone_ahead_of_another_hosts_stores() {
     }
 }
 
+#[test]
+fn a_host_with_stores_does_not_wait_for_its_own_ownership_whose_grant_it_has_missed() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.call(A, acquire(inode, Want::Cache)).unwrap();
+    // A later reply overtakes this one, so the client goes on under its cached lease.
+    rig.call(A, acquire(inode, Want::Map)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Manual;
+    let read = rig.send(B, acquire(inode, Want::Read));
+    let [recall] = rig.notices(A)[..] else { panic!("the owner is not recalled once") };
+    let check = || Operation::CheckReadersWait { inode, has_dropped_pages: false };
+    assert!(matches!(rig.call(A, check()), Ok(Reply::StillRead)), "nothing holds the reader back yet");
+
+    let write_back = rig.send(A, acquire(inode, Want::WriteBack));
+    assert!(matches!(rig.call(A, check()), Ok(Reply::Done)));
+    rig.answer_notice(A, recall);
+    assert!(matches!(mode(&info(rig.answer(write_back).unwrap())), LeaseMode::Owned(_)));
+    assert!(rig.answer(read).is_none());
+}
+
 /// Processes that each hold the first byte of a file that has this many other locks, and wait for the next one's.
 fn close_ring_of_waits(processes: u64, other_locks: u64) -> Option<Response> {
     let mut rig = Rig::new();
