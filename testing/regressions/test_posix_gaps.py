@@ -141,6 +141,24 @@ def test_another_hosts_stat_counts_preallocated_space(lab, other):
         expect(found == mib * MIB, f"after reserving {mib} MiB, the other host counts {found} bytes")
 
 
+@known_issue("zero-range-leaves-a-low-block-count")
+def test_both_hosts_count_the_space_of_a_zero_range_that_grows_a_sparse_file(lab):
+    lab.up(servers=1)
+    here, there = lab.paths("file")
+    write_file(here, b"")
+    for path, change in (
+        (there, lambda it: os.pwrite(it, b"x", 0) - 1),
+        (here, lambda it: allocate(it, 2, 2, ZERO_RANGE)),
+        (here, lambda it: os.pwrite(it, b"x", 6 * MIB) - 1),
+        (here, lambda it: allocate(it, 6, 3, ZERO_RANGE)),
+    ):
+        descriptor = os.open(path, os.O_RDWR)
+        assert change(descriptor) == 0
+        os.close(descriptor)
+        found = [os.stat(it).st_blocks * 512 for it in (here, there)]
+    expect(found == [9 * MIB] * 2, f"the caller's host and another count {found} bytes")
+
+
 def test_stat_counts_preallocated_space_in_a_volume_with_many_unwritten_ranges(lab):
     lab.up(servers=1, mounts=1)
 
