@@ -9,6 +9,7 @@ and the space had not come back after 90 s. The logs did not say why. Freezing t
 The chunks then waited for the next sweep of the whole volume, five minutes later.
 
 **Fix.** Meta remembers the chains on which a file's sweep has failed. It sweeps each for the whole volume as soon as the chain takes writes, until that succeeds.
+A write that lands after the sweep still waits for the next sweep of the volume. The test at first left such writes on their way, and so failed about one run in 40.
 
 **Cost.** Those chains' indexes are read once more, within the sweep's limit of 100,000 chunks a second.
 

@@ -423,7 +423,8 @@ fn a_dead_hosts_unsynced_chunks_are_freed_although_their_server_was_frozen_durin
     let file = File::open(&cluster.client(), "unsynced");
     let inode = file.inode;
     file.write(0, &pattern(1, 4 * CHUNK));
-    eventually("a chunk is stored", || !chains.chunks_of(inode).is_empty());
+    // A write that was still on its way could land after the sweep.
+    eventually("every chunk is stored", || chains.chunks_of(inode).len() == 4);
     drop(file);
 
     cluster.pause(server).unwrap();
