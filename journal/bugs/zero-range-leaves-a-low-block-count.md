@@ -11,3 +11,4 @@ and an owner grows a file and counts its chunks by itself. We kept that fix, bec
 **Fix.** None. We tried giving up the names lease after the growth, so that the next `stat` would fetch meta's count. The answer did not change.
 
 **Test.** `test_both_hosts_count_the_space_of_a_zero_range_that_grows_a_sparse_file` in `testing/regressions/test_posix_gaps.py` is expected to fail.
+It can pass on a slow machine: with a pause of 2 s between two of its calls, the count is often right.
