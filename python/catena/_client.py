@@ -61,11 +61,19 @@ class Client:
         managers: str | Sequence[str] | None = None,
         credentials: Path | None = None,
         *,
+        # Keeps this client's file data from anyone who can read or alter packets; only the cost was measured,
+        # and not from Python. Off because reads then took 1.10 to 1.13 CPU-s/GiB against 0.28 to 0.31 (both
+        # ends; three runs of 16 readers, from memory over loopback, on a busy machine). Turn it on if the
+        # network is not trusted. See journal/connections.md.
         encrypt_bulk: bool = False,
         write_behind_mib: int | None = None,
         read_ahead_mib: int | None = None,
         cache_mib: int | None = None,
         wait_seconds: int | None = 30,
+        # By default the proxy is off only for a host's first process, so that a lone script starts no daemon.
+        # True saves meta that process's session. False saves a copy: 0.38 CPU-s/GiB against 0.48 (large
+        # batches, medians of nine, from the servers' memory), but each process then costs the cluster as much
+        # as a host, so use it only on a small cluster. See journal/read-proxy.md and journal/proxy-copy.md.
         read_proxy: bool | None = None,
     ) -> None:
         managers = managers or os.environ.get("CATENA_MANAGERS")
@@ -106,6 +114,9 @@ class Client:
         """As `read_into`, for `(file or path, offset, length)`, into new `bytes`."""
         return self._read(((file, at, natural(length)) for file, at, length in ranges), threads)
 
+    # `sync` makes each write outlive this host; neither gain nor cost was measured. No reason for the default
+    # is recorded, but each write then waits for the drives. Turn it on if a write must be durable before the
+    # next `fsync` or `close`. No journal entry covers it; see docs/semantics.md.
     @outlives_proxy
     def open(self, path: Path, mode: str = "rb", *, sync: bool = False) -> File:
         """With `sync`, each write is durable when it returns."""

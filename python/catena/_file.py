@@ -120,6 +120,7 @@ class File(io.BufferedIOBase):
     A forked child can go on reading it, with a position of its own, but must open it again to write.
     """
 
+    # `sync` is off by default. `Client.open` says why, and when to turn it on.
     def __init__(
         self, client: Client, path: str, mode: str = "rb", *, sync: bool = False, permissions: int = 0o666
     ) -> None:

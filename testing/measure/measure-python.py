@@ -132,6 +132,9 @@ if __name__ == "__main__":
     parser.add_argument("lab", type=Path)
     parser.add_argument("what", choices=["reads", "save"])
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/catena")
+    # Measures what loaders pay: 0.48 CPU-s/GiB against 0.38 with a client of their own (medians of nine, from
+    # the servers' memory). No reason for the default is recorded. Turn it on after a change to the proxy. See
+    # journal/proxy-copy.md.
     parser.add_argument("--proxy", action="store_true", help="read through the proxy, as loaders do")
     parser.add_argument("--shard-mib", type=int, default=256, help=f"of each of the {SHARDS} files")
     parser.add_argument("--cache-mib", type=int, help="of the package's client, or of the proxy")

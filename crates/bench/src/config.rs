@@ -118,24 +118,37 @@ pub struct Options {
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..))]
     pub shards: u32,
     /// Skew of the choice of what to read; 0 is uniform [default: 0; 0.99 for hot]
+    // Shows how caches and replicas cope with popular data; the gain was not measured. No reason for the
+    // default is recorded. Set it to measure skewed reads, as in journal/baseline.md.
     #[arg(long)]
     zipf: Option<f64>,
     /// How samples are read [default: mixed for train, otherwise direct]
     #[arg(long)]
     access: Option<Access>,
     /// Open and close the shard for each sample
+    // Adds the `open` and `close` that real loaders pay for; the gain was not measured. No reason for the
+    // default is recorded, but mixed access, the default of train, reopens by itself. Turn it on to measure
+    // one kind of loader alone. See journal/benchmark.md.
     #[arg(long)]
     reopen: bool,
     /// Size of the calls with --access calls; each sample picks one size
     #[arg(long, default_value = "32K-256K")]
     pub call_size: Sizes,
     /// Drop each sample from the host's page cache after use, as a data set larger than memory would
+    // Keeps the host's page cache from flattering a small data set; the gain was not measured. No reason for
+    // the default is recorded, but mixed access, the default of train, does this by itself. Turn it on with
+    // buffered or mapped access. See journal/benchmark.md.
     #[arg(long)]
     cold: bool,
     /// Read each shard from start to end
+    // Exercises read-ahead; the gain was not measured. No reason for the default is recorded. Turn it on to
+    // measure streaming, as in journal/file-reads.md.
     #[arg(long, conflicts_with = "zipf")]
     pub sequential: bool,
     /// Ask for this many GiB/s in all, in place of the maximum (train, read)
+    // Holds the load steady, and skips train's search; the gain was not measured. No reason for the default
+    // is recorded. Set it to compare latencies or faults at one load. journal/benchmark.md describes the
+    // search.
     #[arg(long, value_parser = positive)]
     pub gibps: Option<f64>,
 
@@ -152,6 +165,8 @@ pub struct Options {
     #[arg(long, help_heading = "Train", default_value_t = 8, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub prefetch: u64,
     /// Find the peak, then measure at this percentage of it
+    // Leaves headroom, so that a fault's cost shows; the gain was not measured. No reason for the default is
+    // recorded. Set it to measure faults: journal/server-cache.md ran them at 70% of the peak.
     #[arg(long, help_heading = "Train", value_parser = positive, conflicts_with = "gibps")]
     pub percent_of_peak: Option<f64>,
     /// Seconds from the start of one checkpoint to the start of the next
@@ -168,6 +183,9 @@ pub struct Options {
     #[arg(long, help_heading = "Checkpoints", default_value = "4M")]
     pub write_size: Sizes,
     /// All writers fill unaligned slices of one file
+    // Measures a shared checkpoint file, and gains no speed: a small one reached 71% of the throughput of a
+    // file for each writer (drives in memory). No reason for the default is recorded. Turn it on if your jobs
+    // write that way. See journal/range-leases.md.
     #[arg(long, help_heading = "Checkpoints")]
     pub one_file: bool,
 
@@ -175,10 +193,15 @@ pub struct Options {
     #[arg(long, help_heading = "Hot", default_value_t = 64, value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub pieces: u32,
     /// Fail on a torn or stale read; otherwise they are counted, as even ext4 tears reads
+    // Makes the run a check of atomic reads; the gain was not measured. Off because the benchmark must run on
+    // any file system, and tmpfs gave 159 torn reads in 104,804 (one second, four readers). Turn it on for
+    // Catena. See journal/benchmark.md.
     #[arg(long, help_heading = "Hot")]
     pub strict: bool,
 
     /// Follow and verify the file while it grows
+    // Also checks what a reader sees during the appends; the gain was not measured. No reason for the default
+    // is recorded. Turn it on to test failovers, as in journal/meta-log.md.
     #[arg(long, help_heading = "Append")]
     pub tail: bool,
 
@@ -186,6 +209,8 @@ pub struct Options {
     #[arg(long, help_heading = "Metadata", default_value_t = 10_000)]
     pub files: u64,
     /// All writers share one directory
+    // Shows what contention for one directory costs; the gain was not measured. No reason for the default is
+    // recorded. Turn it on if your jobs create their files that way. No journal entry or document covers it.
     #[arg(long, help_heading = "Metadata")]
     pub one_directory: bool,
 }
@@ -194,6 +219,10 @@ pub struct Options {
 #[command(next_help_heading = "Several machines")]
 pub struct Ranks {
     /// How many processes run this job; all follow the workload and options of rank 0
+    // Spreads the load over processes or machines: 32 readers of mappings got 4.8 GiB/s in eight processes,
+    // against 3.3 to 3.5 in one (one run against three, of 2 s each, on a quiet 32-core VM;
+    // journal/loader-bottlenecks.md). No reason for the default is recorded. Set it when one process cannot
+    // load the cluster, as in journal/scale.md.
     #[arg(long = "ranks", default_value_t = 1, requires_all = ["rank", "rendezvous"],
           value_parser = value_parser!(u32).range(1..=100_000))]
     pub count: u32,

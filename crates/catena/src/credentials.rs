@@ -36,9 +36,15 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
         /// Limit a client to reading these volumes, and to whatever --write adds. `--read all` is read-only
+        // Keeps a host from changing or deleting data that it only has to read; the gain was not measured. No
+        // reason for the default, which allows everything, is recorded. Set it for hosts that only read a
+        // volume. See journal/limited-credentials.md.
         #[arg(long, value_name = "all|N,...", requires = "out")]
         read: Option<Volumes>,
         /// Limit a client to reading and writing these volumes, and to whatever --read adds
+        // Keeps a host from touching other volumes; the gain was not measured. No reason for the default,
+        // which allows everything, is recorded. Set it for a job that has its own volume. See
+        // journal/limited-credentials.md.
         #[arg(long, value_name = "N,...", requires = "out")]
         write: Option<Volumes>,
     },

@@ -19,6 +19,9 @@ pub struct Options {
     address: Address,
     /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers
     /// repair what they can, as their scrubbers would
+    // Finds corrupt blocks, which the indexes do not show; neither gain nor cost was measured. No reason for
+    // the default is recorded, but it can take hours on large drives. Turn it on when you suspect corruption.
+    // journal/fsck.md covers the command but not this flag; see docs/monitoring.md.
     #[arg(long)]
     data: bool,
     #[command(flatten)]

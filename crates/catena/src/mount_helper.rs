@@ -62,6 +62,8 @@ impl Request {
         }
         for option in self.options.iter().map(String::as_str) {
             match option {
+                // Off unless given. It is `read_only` in `catena_mount::Config`, which says when to turn it
+                // on. The other options that are off by default are explained beside their flags too.
                 "ro" => arguments.push("--read-only".into()),
                 "remount" => {
                     bail!("to change a Catena mount's settings in place, use `catena remount`")

@@ -17,6 +17,9 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     volume: Option<u32>,
     /// Limit the bytes in its files, as du counts them: 500G, 2T, or none
+    // Both limits keep one team's volume from filling the cluster; the gain was not measured. A volume has
+    // neither until the operator chooses one. Set them when teams share a cluster (docs/operations.md). See
+    // journal/quotas.md.
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     bytes: Option<QuotaLimit>,
     /// Limit its files, directories and symbolic links: a number, or none

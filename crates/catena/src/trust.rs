@@ -17,10 +17,15 @@ pub struct Options {
     address: Address,
     /// Trust the drives. If those of a chain were all restored from snapshots or ignored a flush, the acknowledged
     /// writes that they lack are lost
+    // Lets chains serve without waiting for their missing drives; the gain was not measured. Off because only
+    // an operator can say that the drives lost no writes. Give it when the status asks, after the checks in
+    // docs/operations.md. See journal/rolled-back-drives.md.
     #[arg(long)]
     drives_are_current: bool,
     /// Also use drives that left their chain while it went on taking writes. Those writes are lost, and applications
     /// can read old data
+    // Brings a chain back from any copy; the gain was not measured. Off because it loses acknowledged writes.
+    // Give it only if no better copy will return. See journal/bugs/chain-lost-with-its-last-member.md.
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -38,6 +38,9 @@ const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably no
                               --allow-system-disk if chunks really belong there";
 
 /// Settings for opening a [`Drive`]. None of them is stored on the drive.
+// All are off by default, and the storage server sets them from its flags. `catena_storage::Config` says what
+// each flag gains and when to give it. A server has `preallocate` and `avoid_system_disk` on unless told
+// otherwise (journal/drive-lifecycle.md).
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// The most that chunks and their index may take. By default, the size of the file system.
@@ -682,6 +685,8 @@ impl Drive {
 fn verify_index(directory: &Directory, id: TargetId, options: &Options) -> Result<Arc<KnownPages>> {
     let known_pages = Arc::default();
     // The fuzzer changes records in place.
+    // The gain was not measured. Any other build must verify the index, so only `scripts/fuzz` turns this on.
+    // journal/fuzzing.md covers the build, but not this check.
     if cfg!(fuzzing) {
         return Ok(known_pages);
     }

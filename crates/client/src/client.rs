@@ -43,9 +43,16 @@ pub struct Config {
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
     /// Encrypt the contents of files in transit, as everything else always is
+    // Keeps this client's file data from anyone who can read or alter packets; only the cost was measured.
+    // Off because reads then took 1.10 to 1.13 CPU-s/GiB against 0.28 to 0.31 (both ends; three runs of 16
+    // readers, from memory over loopback, on a busy machine). Turn it on if this host's network is not
+    // trusted. See journal/connections.md.
     #[arg(long)]
     pub encrypt_bulk: bool,
     /// The TCP congestion control algorithm, such as dctcp [default: the machine's, but cubic in place of bbr]
+    // Lets a site choose its own algorithm; the gain was not measured. Unset so as not to override the
+    // machine's choice, except for BBR, which costs a third of the read rate. Set it if Catena needs another
+    // algorithm than the machine's. See journal/lost-segments.md.
     #[arg(long, value_name = "NAME")]
     pub congestion_control: Option<catena_wire::CongestionControl>,
     /// Memory for writes that have not yet reached the servers (at least 32; up to 16 more for small writes, and 32

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 /// Sets the default for every new lab, including those that tests, `catena-test races` and `catena-test chaos` start.
+// Unset by default. `Options::confine_mounts` says why, and when to set it. See journal/ambiguous-writes.md.
 const VARIABLE: &str = "CATENA_LAB_CONFINE_MOUNTS";
 const CAP_SYS_PTRACE: libc::c_ulong = 19;
 

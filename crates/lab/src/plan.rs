@@ -27,21 +27,30 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub drives: Option<u16>,
     /// Servers in each failure domain [default: 1]
+    // Lets a test fail a whole rack; the gain was not measured. Off, as `--domain` is on a real server. Set
+    // it to test placement across racks, as in journal/scale.md.
     #[arg(long, value_name = "N")]
     pub rack: Option<u16>,
     /// Mounts, each a separate client, at DIR/mnt/0, DIR/mnt/1, ... [default: 2]
     #[arg(long, value_name = "N")]
     pub mounts: Option<u16>,
     /// Run three etcd members, two managers and two metas, in place of one manager and one meta
+    // Gives the leaders standbys; the gain was not measured. No reason for the default is recorded, but it
+    // needs the `etcd` program (docs/lab.md). Turn it on to test failovers, as in journal/lab.md.
     #[arg(long)]
     pub etcd: bool,
     /// Volumes, each with its own metas and etcd members. All but the first appear as /volume-N [default: 1]
     #[arg(long, value_name = "N", conflicts_with = "chains_only")]
     pub volumes: Option<u16>,
     /// Give every drive this bandwidth, shared by reads and writes [default: unlimited]
+    // Makes drives on one disk behave like separate devices (docs/lab.md); the gain was not measured. No
+    // reason for the default is recorded, but it slows the lab. Set it to measure what the drives limit, as
+    // in journal/drive-queues.md.
     #[arg(long, value_name = "N")]
     pub drive_mibps: Option<u32>,
     /// Give every drive this size [default: whatever its file system has free]
+    // Keeps the lab from looking larger than it is; the gain was not measured. No reason for the default is
+    // recorded. Set it to test full drives. No journal entry covers it; see docs/lab.md.
     #[arg(long, value_name = "N")]
     pub drive_gib: Option<u32>,
     /// Give every storage server and every mount this much memory for its cache [default: the servers share a quarter
@@ -49,14 +58,23 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub cache_mib: Option<u32>,
     /// Run only the chains: no meta and no mounts
+    // Leaves out the nodes that a test of the chains does not use; the saving was not measured. No reason for
+    // the default is recorded, but the lab then has no files. Turn it on to use the chunk client alone, as in
+    // journal/hedged-reads.md.
     #[arg(long, conflicts_with = "mounts")]
     pub chains_only: bool,
     /// Run the mounts as in a container, where they cannot inspect the programs that call them. Needs root
     /// [default: $CATENA_LAB_CONFINE_MOUNTS]
+    // Tests how a mount treats hidden callers; the gain was not measured. No reason for the default is
+    // recorded, but it needs root. Turn it on to test containers, as `make test-confined` does. See
+    // journal/ambiguous-writes.md.
     #[arg(long, value_name = "HOW")]
     pub confine_mounts: Option<Confinement>,
     /// Have the mounts answer `syncfs`, as `catena mount` does by default. While such a mount is paused, `sync` hangs
     /// for the whole machine [default: false]
+    // Makes `syncfs` and `sync` save the mounts' writes; the gain was not measured. Off because a lab's
+    // mounts get paused on machines that have other work. Turn it on to test those calls, as the tests do.
+    // See journal/bugs/syncfs-saves-nothing.md.
     #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub syncfs: Option<bool>,

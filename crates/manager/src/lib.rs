@@ -68,6 +68,9 @@ pub struct Config {
     pub min_copies: Option<u8>,
 
     /// A new cluster forms once this many storage servers are up [default: once no more are arriving]
+    // Keeps a new cluster from creating its chains before this many servers are up; the gain was not
+    // measured. No reason for the default is recorded. The lab sets it. So should you, if a new cluster's
+    // servers start at different times. No journal entry or document covers it.
     #[arg(long, value_name = "N")]
     pub expect_servers: Option<usize>,
 

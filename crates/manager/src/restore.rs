@@ -31,6 +31,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Go on without these storage servers, or without their missing drives. If those have the only current copies of
     /// a chain, its last writes are lost
+    // Lets a restore end although servers or drives are missing; the gain was not measured. Off because an
+    // older copy can then replace the current one. Give it only for what is gone for good. See
+    // journal/bugs/restored-table-seated-an-evicted-replica.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub without: Vec<String>,
     /// Erase the chain table that the store holds

@@ -30,6 +30,9 @@ use crate::http::Document;
 #[group(id = "monitor")]
 pub struct Config {
     /// Serve Prometheus metrics at this address, to anyone who can reach it
+    // Lets Prometheus find a slow drive or a stuck host. Neither the gain nor the cost to a whole workload
+    // was measured. No reason for the default is recorded, but the port has no password. Set it when
+    // Prometheus is to scrape the node (docs/monitoring.md). See journal/monitoring.md.
     #[arg(long, value_name = "IP:PORT")]
     pub metrics_listen: Option<SocketAddr>,
 }

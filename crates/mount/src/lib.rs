@@ -44,9 +44,15 @@ pub struct Config {
     /// The directory to mount on
     pub mount_point: PathBuf,
     /// Mount only this directory of the file system
+    // Shows a job only its own directory; the gain was not measured. Off until the operator names one. Set it
+    // for a job's or a container's own mount. It does not stop root on the host (docs/security.md). See
+    // journal/containers-and-package.md.
     #[arg(long, value_name = "PATH", default_value = "/", value_parser = root::parse_path)]
     pub subdir: PathBuf,
     /// Refuse every change
+    // Keeps a job from writing through this mount; the gain was not measured. No reason for the default is
+    // recorded. Turn it on for a mount that only serves a data set. It does not stop root on the host. No
+    // journal entry covers it; see docs/security.md.
     #[arg(long)]
     pub read_only: bool,
     /// Mount with the type fuseblk.catena where that is possible, which takes root, a loop device and Linux 6.18. Otherwise
@@ -62,13 +68,23 @@ pub struct Config {
     pub mapping_copies_mib: u32,
     /// Mount even if the kernel splits large reads and writes, as it does before Linux 6.13. A reader can then see
     /// half of a write of over 1 MiB, and such appends can interleave
+    // Lets a host mount although its kernel splits calls; the gain was not measured. Off because, with the
+    // request size of kernels before Linux 6.13, 20 appends of 3 MiB were stored in 49 pieces, and half of
+    // the reads of one chunk mixed two writes. Turn it on only if the mount refuses to start without it, and
+    // the host's jobs can accept that. See journal/bugs/long-calls-are-split.md.
     #[arg(long, env = "CATENA_ALLOW_SPLIT_CALLS")]
     pub allow_split_calls: bool,
     /// Have the kernel split reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
     /// It needs --allow-split-calls. For testing
+    // Shows how an older kernel behaves; no gain in speed was found. At 1024, mixed training reads gave 5.70
+    // to 6.04 GiB/s against 5.77 to 6.59 without it (three runs, 32 cores; journal/host-cache.md). Off
+    // because split calls are not atomic (journal/bugs/long-calls-are-split.md). Set it only in tests.
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
     pub max_request_kib: Option<u32>,
     /// Keep the ID of the serving process in this file. It changes with each restart and `catena remount`
+    // Lets another program find the serving process; the gain was not measured. No reason for the default is
+    // recorded. Set it if a script must signal that process, as the lab does. No journal entry or document
+    // covers it.
     #[arg(long, value_name = "FILE", env = "CATENA_MOUNT_PID_FILE")]
     pub pid_file: Option<PathBuf>,
     /// The client library's options

@@ -49,6 +49,9 @@ pub struct Config {
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub name: String,
     /// The failure domain, such as a rack; no two copies share one [default: the server's name]
+    // Keeps the copies of a chunk in different racks; the gain over the default was not measured. Off until
+    // the operator names the racks. Set it before the first start if servers share a rack or a power supply
+    // (docs/install.md). See journal/placement-and-repair.md.
     #[arg(long)]
     pub domain: Option<String>,
     /// The address to listen on, at which other nodes must be able to reach this one
@@ -56,6 +59,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// This machine's addresses on further network interfaces, over which chunks are then spread too; give the
     /// networks in the same order on every server
+    // With two interfaces of 400 Mbit/s, reads were 1.9 times as fast as with one, and checkpoints 1.5 to 1.8
+    // times (three runs, data in memory, a busy machine). Off until the operator lists the addresses. Set it
+    // on a server with several interfaces that are not bonded. See journal/several-interfaces.md.
     #[arg(long, value_delimiter = ',', value_name = "IP,...")]
     pub extra_ips: Vec<IpAddr>,
     /// Every manager's address
@@ -68,12 +74,22 @@ pub struct Config {
     #[arg(long = "drive", required = true, value_name = "DIR")]
     pub drives: Vec<PathBuf>,
     /// Use at most this much of each drive [default: its whole file system]
+    // Caps the space for a drive's chunks and index; the gain was not measured. No reason for the default is
+    // recorded. Set it where drives share one, as in a lab (docs/lab.md). journal/hostile-writers.md says
+    // what counts against it.
     #[arg(long, value_name = "GIB", value_parser = parse_gib)]
     pub drive_gib: Option<f64>,
     /// Allow a new drive in a directory on the system disk, which otherwise means that a drive is not mounted
+    // Lets Catena run on a machine with one disk; the gain was not measured. Off because the mount point of a
+    // missing drive looks like a new drive, and would be formatted. Turn it on only to try Catena out
+    // (docs/operations.md). See journal/drive-lifecycle.md.
     #[arg(long)]
     pub allow_system_disk: bool,
     /// Do not set aside 24 MiB or more for each drive's log and index; a full file system then fails the drive
+    // Saves 24 MiB on a fresh drive. Off because that reserve keeps a drive working on a full file system
+    // (journal/drive-lifecycle.md). Leaving out preallocation on tmpfs gained no speed in two runs
+    // (journal/large-writes.md). Turn it on only where many test drives share a disk, as in
+    // `catena-test fleet`.
     #[arg(long)]
     pub no_preallocate: bool,
     /// Where each drive's commit watermark is saved; it must not be on a drive, and must last until the machine
@@ -90,12 +106,22 @@ pub struct Config {
     #[arg(long, value_name = "MIB")]
     pub cache_mib: Option<u32>,
     /// Encrypt chunks on the network too; everything else always is
+    // Keeps file data from anyone who can read or alter packets, for all of this server's peers; only the
+    // cost was measured. Off because reads then took 1.10 to 1.13 CPU-s/GiB against 0.28 to 0.31 (both ends;
+    // three runs of 16 readers, from memory over loopback, on a busy machine). Turn it on, on every server,
+    // if the network is not trusted. See journal/connections.md.
     #[arg(long)]
     pub encrypt_bulk: bool,
     /// The TCP congestion control algorithm, such as dctcp [default: the machine's, but cubic in place of bbr]
+    // Lets a site choose its own algorithm; the gain was not measured. Unset so as not to override the
+    // machine's choice, except for BBR, which costs a third of the read rate. Set it if Catena needs another
+    // algorithm than the machine's. See journal/lost-segments.md.
     #[arg(long, value_name = "NAME")]
     pub congestion_control: Option<catena_wire::CongestionControl>,
     /// Obey the files `fault` and `throttle` in each drive's directory, which make it fail or slow down; for tests only
+    // Lets tests fail or slow a drive; the gain was not measured. Off because a stray file named `throttle`
+    // could stall a production drive. The lab turns it on, and a production server never should. See
+    // journal/media-errors.md.
     #[arg(long)]
     pub inject_faults: bool,
     /// The address that outgoing connections come from [default: the one it listens on]

@@ -11,6 +11,8 @@ const RECEIVE_STEP_BYTES: usize = 256 << 10;
 
 /// CRC-32C. It is always zero in a fuzzing build, since a fuzzer could never produce matching checksums.
 pub fn checksum(bytes: &[u8]) -> u32 {
+    // `cfg(fuzzing)` lets the fuzzer's inputs past the checksums; the gain was not measured. Off because
+    // corruption then goes unnoticed. Only `scripts/fuzz` should turn it on. See journal/fuzzing.md.
     if cfg!(fuzzing) { 0 } else { crc_fast::crc32_iscsi(bytes) }
 }
 

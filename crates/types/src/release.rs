@@ -24,6 +24,9 @@ use serde::{Deserialize, Serialize};
 pub struct FormatLevel(pub u16);
 
 /// Something that stays off until the cluster has reached its [level](Feature::level).
+// Each variant says what it gains; that was not measured. After an upgrade, the new ones are off so that the
+// previous release can still take over. Run `catena upgrade finalise` once every node is upgraded and you
+// will not roll back. See journal/format-levels.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
     /// Meta stores where each file's last gap ends, so that a new leader still knows.

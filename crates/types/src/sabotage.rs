@@ -176,6 +176,8 @@ impl Bug {
 thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
 
 /// The bug that the variable `CATENA_PLANTED_BUG` names, which is on in every thread. A lab's nodes inherit the variable.
+// Shows that chaos can fail: the two bugs gave 49 and 13 violations in 8 s. Unset because they destroy data.
+// Set it only to check the snapshots workload. See journal/snapshot-chaos.md.
 #[cfg(all(feature = "sabotage", debug_assertions))]
 static PLANTED_IN_PROCESS: std::sync::LazyLock<Option<Bug>> = std::sync::LazyLock::new(|| {
     let name = std::env::var("CATENA_PLANTED_BUG").ok()?;

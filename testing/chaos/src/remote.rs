@@ -38,6 +38,8 @@ pub struct RemoteConfig {
     #[arg(long, value_name = "N", default_value_t = 120)]
     seconds: u64,
     /// Fail if a call takes longer than this [default: only if one hangs]
+    // Checks stalls as well as answers; the gain was not measured. No reason for the default is recorded. Set
+    // it when you inject one fault at a time, as journal/separate-machines.md did with 3.
     #[arg(long, value_name = "N")]
     stall_seconds: Option<u32>,
     #[command(flatten)]

@@ -24,6 +24,9 @@ pub struct Load {
           value_parser = PossibleValuesParser::new(workloads::ALL.iter().map(|workload| workload.name)))]
     pub workloads: Vec<String>,
     /// A Python that has Catena's package. Beside each mount, a process of it then uses the same files
+    // Checks the Python package too; the gain was not measured. No reason for the default is recorded, but it
+    // needs an interpreter with the package installed. Give it after a change to the package or the client.
+    // See journal/chaos.md.
     #[arg(long, value_name = "PROGRAM")]
     pub python: Option<PathBuf>,
     /// The rate at which the main job reads meanwhile; 0 does without it

@@ -36,6 +36,9 @@ pub struct Config {
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     pub faults: Vec<Action>,
     /// Leave out the partial failures and the other long faults, from strand on
+    // Leaves a short run more time for the other faults; the gain was not measured. No reason for the default
+    // is recorded, but it tests less. Turn it on only for short runs, as CI does. journal/chaos.md covers
+    // those faults, but not this flag; see docs/promises.md.
     #[arg(long, conflicts_with = "faults")]
     pub no_partial: bool,
     /// Hit only these of storage, manager, meta, etcd and mount [default: all that have a spare]
@@ -47,9 +50,14 @@ pub struct Config {
     #[command(flatten)]
     pub load: Load,
     /// Report stalls, but fail only for a call that hangs: for machines too busy to keep time
+    // Keeps a busy machine from failing the run; the gain was not measured. Off because the limits on stalls
+    // are promises too. Turn it on where the machine cannot keep time, as in CI. See
+    // journal/bugs/checks-excused-wrong-answers.md.
     #[arg(long)]
     pub ignore_stalls: bool,
     /// Carry on after a round that fails
+    // Lets one run find several failures; the gain was not measured. No reason for the default is recorded.
+    // Turn it on for long runs, as in journal/last-check.md.
     #[arg(long)]
     pub keep_going: bool,
     /// Print the summary as JSON, and any counterexamples on standard error

@@ -46,10 +46,16 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=3600))]
     pub seconds: u64,
     /// Freeze the victims in place of killing them, so that they fall silent as a machine without power does
+    // Tests failures that close no connection. At full size, the longest call after a rack's failure was 2.5
+    // s frozen (one run) and 2.6 to 2.7 s killed (three runs, another commit). No reason for the default is
+    // recorded. Turn it on to imitate a power cut. See journal/scale.md.
     #[arg(long)]
     pub freeze: bool,
     /// Report stalls and evictions, but fail only for errors and wrong bytes: for machines too busy to keep
     /// time
+    // Keeps a busy machine from failing the run; the gain was not measured. No reason for the default is
+    // recorded, but stalls and evictions are what the run measures. Turn it on where the machine cannot keep
+    // time. journal/scale.md covers the run, but no entry or document covers this flag.
     #[arg(long)]
     pub ignore_stalls: bool,
     /// Print each figure as JSON, one object on each line

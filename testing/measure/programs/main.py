@@ -72,12 +72,18 @@ def main():
         metavar="FRACTION",
         help="of DLIO's full rate (default: the most at which the local disk keeps accelerators 95%% busy)",
     )
+    # Measures what the kernel keeps of a snapshot. With the first design and --bind, a second `import torch`
+    # took 1.3 times the local disk's time, against 3.0 to 4.6 from a live directory. No reason for the
+    # default is recorded. Give it to measure them. See journal/snapshot-caching.md.
     parser.add_argument(
         "--snapshot",
         type=mount,
         metavar="CATENA",
         help="have memmap-per-batch, image-folder and import-torch read a snapshot, taken with this binary",
     )
+    # With the first design, a second `import torch` from a snapshot took 1.3 times the local disk's time,
+    # against 2.1 to 2.7 by the full path (three runs). No reason for the default is recorded. Turn it on with
+    # --snapshot, for jobs that read that way. See journal/snapshot-caching.md.
     parser.add_argument("--bind", action="store_true", help="have those three read through a bind mount")
     parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
     options = parser.parse_args()

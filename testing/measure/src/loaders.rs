@@ -49,6 +49,9 @@ enum Part {
         #[arg(long, default_value_t = 150)]
         pause_ms: u64,
         /// Give each host a first process with an idle client of its own, too
+        // Doubles the sessions, as real first processes would; the gain was not measured. No reason for the
+        // default is recorded, but the run with it on a saturated network failed. Turn it on to test a
+        // failover with 6,000 sessions, which has not been shown. See journal/read-proxy.md.
         #[arg(long)]
         first_process: bool,
     },

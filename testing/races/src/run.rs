@@ -44,6 +44,9 @@ pub struct Config {
     #[arg(long, value_name = "S")]
     seed: Option<u32>,
     /// What else goes wrong, besides the delays
+    // Reaches the code for recovery: runs with a fault found five planted bugs, after 5.8 to 80 s (seed 1, a
+    // crowded machine). No reason for the default is recorded, but each lease's expiry takes ten real
+    // seconds. Turn them on after a change to retries, leases or failover. See journal/races.md.
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
     #[command(flatten)]
@@ -58,9 +61,14 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(0..=16))]
     libraries: u16,
     /// Add hosts that use the Python package, which this interpreter must have installed
+    // Checks the package, which walks paths by itself: with its old shortcut put back, a run of only renames
+    // and Python hosts found a wrong answer in 0.4 s. No reason for the default is recorded, but it needs the
+    // package installed. Give it after a change to the package. See journal/races.md.
     #[arg(long, value_name = "INTERPRETER")]
     python: Option<PathBuf>,
     /// Carry on after a wrong answer
+    // Lets one run find several failures; the gain was not measured. No reason for the default is recorded.
+    // Turn it on for long runs, as in journal/last-check.md.
     #[arg(long)]
     keep_going: bool,
 }

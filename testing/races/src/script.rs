@@ -97,6 +97,9 @@ pub struct Focus {
     #[arg(long, value_name = "CALL,...", value_delimiter = ',')]
     calls: Vec<Kind>,
     /// Write 64 KiB to 5 MiB at a time, as only a few rounds do otherwise
+    // Exercises large writes and appends; the gain was not measured. No reason for the default is recorded,
+    // but races is built around tiny files (journal/races.md). Turn it on after a change to large writes. See
+    // journal/large-appends.md.
     #[arg(long)]
     large: bool,
 }

@@ -26,6 +26,8 @@ class Lab:
         self.binary = scratch / "catena"
         self._forgotten = {}
 
+    # `hidden_callers` tests a mount as in a container; the gain was not measured. No reason for the default
+    # is recorded. Turn it on if the behaviour depends on that. See journal/ambiguous-writes.md.
     def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64, hidden_callers=False):
         """Starts a new cluster. With `hidden_callers`, the mounts see every caller as thread 0."""
         sizes = [

@@ -14,6 +14,9 @@ def expect(holds, otherwise):
         raise BrokenPromise(otherwise)
 
 
+# `sometimes` keeps a chance pass from failing CI; the gain was not measured. Off so that a fix must remove
+# the mark. Turn it on only for a bug that does not show in every run. No journal entry covers it; see
+# testing/regressions/README.md.
 def known_issue(slug, *, sometimes=False):
     """Marks a test whose `expect` fails because of the bug in journal/bugs/SLUG.md.
 

@@ -25,6 +25,9 @@ struct Arguments {
     #[arg(long, requires = "seed")]
     trace: bool,
     /// Visit every state of some small clusters instead.
+    // Misses no order of events in those clusters; the gain over seeds was not measured. No reason for the
+    // default is recorded, but it replaces the seeds, and covers only small clusters. It took 155 s. Run it
+    // after a change to the chain protocol. See journal/simulator.md.
     #[arg(long, conflicts_with_all = ["seeds", "from", "seed"])]
     exhaustive: bool,
     /// Threads for the seeds.

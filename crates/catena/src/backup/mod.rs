@@ -30,6 +30,9 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
     /// Read this store, which the servers refuse as an old copy, and not the running cluster
+    // A restore then loses only what that store lacks; the gain was not measured. Off because a backup
+    // normally reads the running cluster. Give it when the servers refuse a store that is newer than the last
+    // backup. See journal/bugs/old-copy-of-etcd-was-served.md.
     #[arg(long, value_name = "URL")]
     from_store: Option<Location>,
     /// With --from-store, the volumes to copy [default: 0]

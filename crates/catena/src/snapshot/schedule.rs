@@ -16,6 +16,10 @@ pub struct Options {
     /// A directory on a mount. To change its schedules, you must own it or be root
     path: PathBuf,
     /// The time between snapshots, such as 15m, 1h, 1d or 7d. Each interval has its own schedule
+    // Takes snapshots with no host up; the gain was not measured. With 100 snapshots, the benchmarks' medians
+    // were within 4% of those without (three pairs of runs, data in memory; single pairs differed by up to
+    // 25%). Off until the owner chooses an interval. Set it where old versions are worth their space. See
+    // journal/snapshot-commands.md.
     #[arg(long, value_name = "INTERVAL", value_parser = parse_interval, requires = "change")]
     every: Option<u32>,
     /// Keep this many of the schedule's snapshots. After each new one, older ones are deleted

@@ -123,6 +123,8 @@ fn a_crash_at_any_point_keeps_inline_writes() {
     assert!(crash_everywhere(1, 40, CARRYING_LOG_PAGES) > 100);
 }
 
+// Tries far more crashes: 60,894 points when it was recorded. Off for its time. Run it with `--ignored` after
+// a change to the log or to recovery. See journal/chunk-engine.md.
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_crashes() {

@@ -154,6 +154,8 @@ fn measure(path: &Path, chunks: u64) {
     assert!(peak_mib < 256);
 }
 
+// Gives the figures in journal/chunk-index.md. Off for its time and space. Run it with `--ignored` after a
+// change to the index.
 #[test]
 #[ignore = "needs a release build, five minutes, and 20 GB in TMPDIR"]
 fn ten_million_chunks() {

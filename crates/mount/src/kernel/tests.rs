@@ -264,6 +264,8 @@ fn records_keep_their_layout() {
 }
 
 /// `cargo test --release -p catena-mount a_million -- --ignored --nocapture`
+// Gives the figures in journal/kernel-state.md. Off because it is a measurement. Run it with `--ignored`
+// after a change to the tables.
 #[test]
 #[ignore = "a measurement"]
 fn a_million_files_are_looked_up_and_restored() {

@@ -106,6 +106,8 @@ fn a_client_follows_the_table_by_its_changes_across_a_failover() {
 }
 
 /// `cargo test --release -p catena-manager full_size -- --ignored --nocapture`
+// Gives the figures in journal/placement-and-repair.md. Off because it is a measurement. Run it with
+// `--ignored` after a change to the planner.
 #[test]
 #[ignore = "a measurement"]
 fn full_size() {

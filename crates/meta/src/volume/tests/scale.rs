@@ -59,6 +59,8 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
     rig.replies.clear();
 }
 
+// Gives figures for journal/meta-log.md. Off because it is a measurement. Run it with `--ignored` to repeat
+// them.
 #[test]
 #[ignore = "a measurement"]
 fn a_large_volume() {
@@ -105,6 +107,8 @@ fn time_ticks(rig: &mut Rig, what: &str, is_over: impl Fn(&Rig) -> bool) {
     println!("{what}: {total:.0?} in {ticks} ticks, of which the longest took {longest:.1?}");
 }
 
+// Gives figures for journal/snapshots-in-meta.md. Off because it is a measurement. Run it with `--ignored` to
+// repeat them.
 #[test]
 #[ignore = "a measurement"]
 fn snapshots_of_a_large_volume() {
@@ -142,6 +146,8 @@ fn snapshots_of_a_large_volume() {
 }
 
 /// The worst case: the file is older than every snapshot and in none, so each change looks at all of them.
+// Gives figures for journal/snapshots-in-meta.md. Off because it is a measurement. Run it with `--ignored` to
+// repeat them.
 #[test]
 #[ignore = "a measurement"]
 fn snapshots_of_another_tree() {
