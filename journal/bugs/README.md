@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [After a `ZERO_RANGE` that grows a sparse file, its host reports too few blocks](zero-range-leaves-a-low-block-count.md) | wrong answer |
 
 ## Partly fixed
 
@@ -173,6 +172,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
 | [`tar --sparse` on another host archived zeros](written-file-shows-no-blocks.md) | wrong answer |
+| [After a `ZERO_RANGE` that grows a sparse file, its host reports too few blocks](zero-range-leaves-a-low-block-count.md) | wrong answer |
 | [A client that uses up a server's descriptors cannot be revoked](connections-defeat-revocation.md) | security |
 | [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
 | [A user's deep tree makes `status` stall meta and take memory without bound](deep-tree-makes-status-exhaust-meta.md) | security |

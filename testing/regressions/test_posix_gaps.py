@@ -141,7 +141,6 @@ def test_another_hosts_stat_counts_preallocated_space(lab, other):
         expect(found == mib * MIB, f"after reserving {mib} MiB, the other host counts {found} bytes")
 
 
-@known_issue("zero-range-leaves-a-low-block-count", sometimes=True)
 def test_both_hosts_count_the_space_of_a_zero_range_that_grows_a_sparse_file(lab):
     lab.up(servers=1)
     here, there = lab.paths("file")

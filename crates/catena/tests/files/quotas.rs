@@ -50,6 +50,22 @@ fn a_quota_refuses_the_write_that_would_pass_it_and_loses_none_before_it() {
 }
 
 #[test]
+fn an_owner_counts_the_chunks_that_shared_writes_have_bound_past_the_end() {
+    let cluster = Cluster::up();
+    cluster.quota(&["--bytes=10M"]);
+    let files = cluster.clients::<2>().map(|client| File::open(&client, "file"));
+    // Taking turns makes the file shared, and a punch makes its caller the owner.
+    files.iter().cycle().take(6).for_each(|file| file.write(0, b"x"));
+    let File { client, handle, inode, .. } = &files[0];
+    files[0].write(4 * MIB, b"x");
+    client.fallocate(*handle, 0, 1, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE).unwrap();
+
+    files[0].write(4 * MIB, &pattern(1, 5 * MIB));
+    assert_eq!(client.getattr(*inode).unwrap().allocated_bytes, 9 * MIB as u64);
+    assert_eq!(errno(client.write(*handle, 9 * MIB as u64, &pattern(2, 2 * MIB))), Some(libc::EDQUOT));
+}
+
+#[test]
 fn a_client_cannot_set_a_quota() {
     let cluster = Cluster::up();
     let meta = cluster.plan().address(cluster.leader(Kind::Meta).unwrap());

@@ -84,14 +84,14 @@ impl Core {
         if state.lease_generation != lease_generation {
             return Ok(false);
         }
-        // The copy replaces a chunk, so the file's allocated size must not grow.
-        let allocated_bytes = state.attributes.allocated_bytes;
         let copied_bytes = state.bytes_to_copy(index);
         state.owner.iter_mut().for_each(|owner| owner.copied_bytes += copied_bytes);
+        // The copy is counted in its place.
+        let replaced = u64::from(state.layout.place(index).is_some());
+        state.owner.iter_mut().for_each(|owner| owner.chunks -= replaced);
         state.layout.unbind(index..index + 1);
         state.owner.iter_mut().for_each(|owner| owner.durable_eofs.clear());
         self.buffer(inode, state, piece, &bytes, credit);
-        state.attributes.allocated_bytes = allocated_bytes;
         Ok(true)
     }
 }

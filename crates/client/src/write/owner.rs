@@ -49,9 +49,10 @@ impl State {
 
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
     fn record_allocated(&mut self, new_chunks: u64) {
-        let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
-        self.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(self.attributes.size);
-        self.owner.iter_mut().for_each(|owner| owner.has_grown |= new_chunks > 0);
+        let Some(owner) = &mut self.owner else { return };
+        owner.chunks += new_chunks;
+        owner.has_grown |= new_chunks > 0;
+        self.attributes.allocated_bytes = owner.chunks.saturating_mul(CHUNK).min(self.attributes.size);
     }
 
     /// For an owner that has changed these bytes. An empty range only makes the file at least that long.

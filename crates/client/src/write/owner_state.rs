@@ -16,6 +16,9 @@ pub(crate) struct Owner {
     pub since: Moment,
     /// The allocated size up to which the owner may grow the file without asking meta.
     pub(super) quota_grant: u64,
+    /// The file's chunks, including those that are only buffered. The allocated size does not tell, since it stops at the
+    /// size, and shared writes leave chunks bound past the end.
+    pub(super) chunks: u64,
     /// See [`meta::InodeInfo::has_dirty_tail`].
     pub(super) has_dirty_tail: bool,
     /// Frozen chunks that no commit has replaced yet. Their copies need quota, since snapshots keep the originals.
@@ -58,6 +61,7 @@ impl Owner {
             epoch,
             since: Moment::now(),
             quota_grant: info.quota_grant,
+            chunks: info.grant.as_ref().map_or(0, |(_, layout)| layout.chunk_count()),
             has_dirty_tail: info.has_dirty_tail,
             copied_bytes: 0,
             sends: Arc::default(),

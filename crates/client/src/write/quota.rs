@@ -28,7 +28,7 @@ impl State {
                 && owner.outbox.buffers.get(index).is_none_or(|buffer| !buffer.has_writes())
         };
         let meta::Attributes { size, allocated_bytes, .. } = self.attributes;
-        let chunks = allocated_bytes.div_ceil(CHUNK) + indexes(range).filter(is_new).count() as u64;
+        let chunks = owner.chunks + indexes(range).filter(is_new).count() as u64;
         let grown = chunks.saturating_mul(CHUNK).min(size.max(range.end));
         let copied: u64 = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
         let needed = grown.saturating_add(owner.copied_bytes + copied);
@@ -41,9 +41,7 @@ impl State {
         let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
         let chunks = self.layout.slice(indexes(range));
         let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy_at_size(index, size)).sum();
-        // The last chunk counts up to the size.
-        let allocated_bytes = self.attributes.allocated_bytes;
-        let grown = allocated_bytes.next_multiple_of(CHUNK).min(size).max(allocated_bytes);
+        let grown = owner.chunks.saturating_mul(CHUNK).min(size);
         let needed = grown.saturating_add(owner.copied_bytes + copied);
         (needed > owner.quota_grant && copied > 0)
             .then_some(MissingQuota { allocated_bytes: needed, copied_bytes: owner.copied_bytes + copied })
