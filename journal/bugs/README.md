@@ -116,6 +116,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
 | [A sync missed the loss of appends that had outlasted their writer's lease](sync-missed-appends-that-outlasted-their-lease.md) | lost data |
+| [`fsync` and `close` skipped the stores that were made through an alias](sync-skipped-the-stores-of-an-alias.md) | lost data |
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |

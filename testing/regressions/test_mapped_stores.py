@@ -78,6 +78,32 @@ def test_a_new_name_is_given_only_once_the_stores_are_durable(lab):
     expect(found == [b"abcd"] * 3, f"without their host, the files have {found}")
 
 
+def test_a_sync_or_a_close_saves_the_stores_that_were_made_through_an_alias(lab):
+    def renamed(name):
+        os.rename(lab.path(1, name), lab.path(1, f"{name}.renamed"))
+        return f"{name}.renamed"
+
+    def restricted(name):
+        os.chmod(lab.path(1, name), 0o600)
+        return name
+
+    lab.up()
+    names = []
+    for change in renamed, restricted:
+        for save, flags in (os.fsync, os.O_RDONLY), (os.fsync, os.O_RDWR), (os.close, os.O_RDWR):
+            name = f"{change.__name__}-{save.__name__}-{flags}"
+            write_file(lab.path(0, name), b"....")
+            older = opened(lab.path(0, name))
+            names.append(change(name))
+            newer = os.open(lab.path(0, names[-1]), flags)
+            Mapping(older, 4).store(0, b"abcd")
+            save(newer)
+    # A killed mount would be unmounted, which writes pages back.
+    lab.signal(signal.SIGSTOP, "mount-0")
+    lost = [name for name in names if read_file(lab.path(1, name)) != b"abcd"]
+    expect(not lost, f"without their host, these files lack their stores: {lost}")
+
+
 @pytest.mark.parametrize("write_back", ["waiting", "answered"])
 def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab, write_back):
     lab.up()

@@ -81,6 +81,10 @@ impl Client {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
+    pub fn is_writable(&self, handle: Handle) -> bool {
+        self.core.handles.get(handle).is_ok_and(|file| file.options.write)
+    }
+
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {

@@ -208,10 +208,18 @@ impl Adapter {
             return outcome.map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
+        let inode = InodeId(header.node);
         match header.opcode {
-            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => {
-                self.check_kept_pages(Check::File(InodeId(header.node)))
+            // The kernel has written back the stores to this node's pages, but not those to an alias's.
+            opcode::FSYNC | opcode::FLUSH => {
+                let handle = Handle(arguments.clone().take()?);
+                self.files.drop_pages_of_aliases(inode, node, || match header.opcode {
+                    opcode::FSYNC => self.client.is_open_for_writing(inode),
+                    _ => self.client.is_writable(handle),
+                });
+                self.check_kept_pages(Check::File(inode));
             }
+            opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
             opcode::SYNCFS => self.check_kept_pages(Check::All),
             _ => {}
         }
@@ -222,7 +230,7 @@ impl Adapter {
                 let transfer = arguments.take()?;
                 let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
                 let serve = || {
-                    let unsent = self.files.keep_pages_fresh(InodeId(header.node), node, &transfer, write)?;
+                    let unsent = self.files.keep_pages_fresh(inode, node, &transfer, write)?;
                     unsent.into_iter().for_each(reply);
                     Ok(None)
                 };

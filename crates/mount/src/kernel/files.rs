@@ -638,7 +638,18 @@ impl Files {
 
     /// Has the kernel write back and drop the file's pages.
     pub fn drop_pages(&self, inode: InodeId) {
-        let nodes = self.nodes_with_pages(inode);
+        self.drop_pages_of(self.nodes_with_pages(inode));
+    }
+
+    /// As [`Self::drop_pages`], for the file's nodes other than `node`.
+    pub fn drop_pages_of_aliases(&self, inode: InodeId, node: u64, is_writable: impl FnOnce() -> bool) {
+        let aliases = self.aliases_with_pages(inode, node);
+        if !aliases.is_empty() && is_writable() {
+            self.drop_pages_of(aliases);
+        }
+    }
+
+    fn drop_pages_of(&self, nodes: Vec<u64>) {
         for node in nodes {
             self.while_dropping(node, || {
                 self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX))
