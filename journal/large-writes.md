@@ -16,7 +16,7 @@ The rate was the disk's from the start, but the cost was not. `perf` showed copi
 
 | Change | Why |
 |---|---|
-| Lend pages to the socket with `vmsplice` | Removes three of the eight copies. A sender that gives up may change bytes in flight; their checksums then fail, as with `sendfile` |
+| Lend pages to the socket with `vmsplice` | Removes three of the eight copies. A sender that gives up may change bytes in flight; we relied on their checksums to fail. That [was wrong](bugs/abandoned-write-stored-another-files-bytes.md), and writes are copied again |
 | Check each block as it arrives | It is still in the second-level cache |
 | Cheaper handshakes | Each write in flight has a lane of its own, so a burst opens hundreds |
 

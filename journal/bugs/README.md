@@ -57,6 +57,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |

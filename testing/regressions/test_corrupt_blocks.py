@@ -4,6 +4,7 @@ import errno
 import os
 import signal
 import threading
+import time
 
 import pytest
 from harness import (
@@ -13,6 +14,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    in_process,
     in_thread,
     libc,
     read_file,
@@ -200,6 +202,61 @@ def sealed_records(length):
         return record + (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
 
     return b"".join(sealed(os.urandom(4 * KIB - 4)) for _ in range(length // (4 * KIB)))
+
+
+def test_a_killed_write_stores_no_other_files_bytes_that_have_the_same_checksums(lab):
+    lab.up(servers=4, cache_mib=0)
+    old, new, foreign = (sealed_records(4 * KIB) * 64 for _ in range(3))
+    write_file(lab.path(0, "file"), old)
+    head = lab.members("file")[0]
+    for other in (f"other-{number}" for number in range(200)):
+        write_file(lab.path(0, other), old)
+        if head not in lab.members(other):
+            break
+    # Writes to a file that both hosts write are sent at once.
+    descriptors = {name: [os.open(path, os.O_RDWR) for path in lab.paths(name)] for name in ("file", other)}
+    for both in descriptors.values():
+        for descriptor in both * 4:
+            os.pwrite(descriptor, old, 0)
+
+    lab.signal(signal.SIGSTOP, head)
+    writer = in_process(os.pwrite, descriptors["file"][0], new, 0)
+    writer.settle(0.15)
+    writer.kill()
+    time.sleep(0.4)  # Nothing shows when the mount has given the write up.
+    for _ in range(3):
+        os.pwrite(descriptors[other][0], foreign, 0)
+    lab.signal(signal.SIGCONT, head)
+    writer.outcome()
+    found = read_file(lab.path(1, "file"))
+    expect(found in (old, new), "the file has another's bytes" if found == foreign else "the file is mixed")
+
+
+def test_a_server_that_was_frozen_stores_no_other_files_bytes_that_have_the_same_checksums(lab):
+    def write_all(descriptors, data):
+        for descriptor in descriptors:
+            os.pwrite(descriptor, data, 0)
+        for sync in [in_thread(os.fsync, descriptor) for descriptor in descriptors]:
+            sync.result()
+
+    lab.up(cache_mib=0)
+    old, new, foreign = (sealed_records(4 * KIB) * 64 for _ in range(3))
+    names = [f"file-{number}" for number in range(48)]
+    descriptors = [os.open(lab.path(0, name), os.O_RDWR | os.O_CREAT) for name in names]
+    write_all(descriptors, old)
+    write_all(descriptors, old)  # By now the servers have lanes to each other.
+    lab.do("pause", "storage-1")
+    write_all(descriptors[:24], new)
+    write_all(descriptors[24:], foreign)
+    # The server takes in the writes that await it, before it hears that it has left their chains.
+    lab.do("cut", "manager-0", "--from", "storage-1")
+    lab.do("resume", "storage-1")
+    time.sleep(0.3)
+    lab.do("heal", "storage-1")
+    assert lab.becomes_healthy()
+    lab.kill("storage-0", "storage-2")
+    wrong = [name for name in names[:24] if read_file(lab.path(1, name)) != new]
+    expect(not wrong, f"these synced files have other bytes: {wrong}")
 
 
 def test_a_lost_block_is_not_repaired_from_an_older_one_that_has_the_same_checksum(lab):

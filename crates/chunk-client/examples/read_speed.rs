@@ -161,8 +161,8 @@ impl LaneHandler for Corpus {
             was_cached: false,
             wants_ack: false,
         }))?;
-        let mut bytes = &self.bytes[start..][..length as usize];
-        while !lane.try_lend(&mut bytes)? {
+        let mut slices = &mut [io::IoSlice::new(&self.bytes[start..][..length as usize])][..];
+        while !lane.try_lend_slices(&mut slices)? {
             lane.wait_until_writable()?;
         }
         Ok(())

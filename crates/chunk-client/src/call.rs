@@ -100,7 +100,7 @@ impl<'a> Call<'a> {
         }
         if let Some(unsent) = &mut self.unsent {
             let before = unsent.len();
-            let done = lane.try_lend(unsent)?;
+            let done = lane.try_send(unsent)?;
             if unsent.len() < before {
                 self.last_progress = Instant::now();
             }

@@ -72,7 +72,7 @@ impl Forward {
             return None;
         };
         let mut unsent = &self.payload.bytes()[..];
-        let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_lend(&mut unsent));
+        let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_send(&mut unsent));
         let is_sent = outcome.inspect_err(|error| self.handle_loss(error)).ok()?;
         let in_flight = InFlight { lane, unsent_bytes: unsent.len(), forward: self };
         if !is_sent {

@@ -213,7 +213,7 @@ impl ReplicaHandle {
             }
             self.check_still_wanted(version, progress.1)
         };
-        while !lane.try_lend(&mut bytes)? {
+        while !lane.try_send(&mut bytes)? {
             if !lane.writable_within(CHECK_INTERVAL) {
                 check(&mut lane)?;
             }

@@ -191,13 +191,8 @@ impl Lane {
         self.transport.try_flush()
     }
 
-    /// As [`Self::try_send`], but large buffers are not copied. They must not change until the peer has answered, and
-    /// must be sent with checksums, so that the peer notices if they did.
-    pub fn try_lend(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
-        as_slices(bytes, |slices| self.try_lend_slices(slices))
-    }
-
-    /// As [`Self::try_lend`], for bytes that lie in several places.
+    /// As [`Self::try_send_slices`], but large buffers are not copied. Their memory must not be reused until the peer has
+    /// answered, even if the lane is dropped first.
     pub fn try_lend_slices(&mut self, slices: &mut &mut [IoSlice<'_>]) -> io::Result<bool> {
         while self.would_lend(slices.iter().map(|slice| slice.len()).sum()) {
             let sent = if self.queued.is_empty() {
@@ -214,7 +209,7 @@ impl Lane {
         self.try_send_slices(slices)
     }
 
-    /// Whether [`Self::try_lend`] lends so many bytes, and does not copy them.
+    /// Whether [`Self::try_lend_slices`] lends so many bytes, and does not copy them.
     pub fn would_lend(&self, bytes: usize) -> bool {
         !self.is_encrypted() && bytes >= lend::MIN_BYTES
     }
