@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import errno
 import functools
+import io
 import posixpath
-import secrets
 import shutil
 import stat
 import sys
@@ -17,10 +17,14 @@ from os import PathLike, stat_result
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
+from ._transaction import Compressed, Draft, Transaction
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
@@ -32,6 +36,7 @@ class CatenaFileSystem(AbstractFileSystem):
 
     protocol = "catena"
     root_marker = "/"
+    transaction_type = Transaction
 
     def __init__(
         self,
@@ -166,7 +171,9 @@ class CatenaFileSystem(AbstractFileSystem):
         elif plain(path1) == plain(path2):
             return
         else:
-            is_into = str(path2).endswith("/") or self._kind(path2, follow=False) == stat.S_IFDIR
+            # One link to a directory replaces another, which is how a name like `latest` is switched.
+            is_switch = self.islink(path2) and self.islink(path1) and not self.isfile(path1)
+            is_into = str(path2).endswith("/") or self.isdir(path2) and not is_switch
             moves = [(path1, _inside(path2, path1) if is_into else path2)]
         moves = [(plain(source), plain(target)) for source, target in moves]
         self._check_moves(moves)
@@ -235,7 +242,7 @@ class CatenaFileSystem(AbstractFileSystem):
         with self.client.open(source) as original:
             # Like a rename, this fails until a sync has reported dropped writes. It settles the times too.
             original._sync(clears_loss=False)
-            status, draft = original.stat(), _Draft(self.client, target, "wb", permissions=0o600)
+            status, draft = original.stat(), Draft(self.client, target, "wb", permissions=0o600)
             try:
                 _copy(original, draft)
                 # The copy belongs to whoever moves it, whose rights the owner must not gain.
@@ -243,6 +250,7 @@ class CatenaFileSystem(AbstractFileSystem):
                 if (made.st_uid, made.st_gid) != (status.st_uid, status.st_gid):
                     mode &= ~(stat.S_ISUID | stat.S_ISGID)
                 self.client.chmod(draft.name, mode)
+                draft.close()
                 draft.commit()
             except BaseException:
                 with suppress(OSError):
@@ -274,6 +282,12 @@ class CatenaFileSystem(AbstractFileSystem):
     def pipe_file(self, path: Path, value: bytes, mode: str = "overwrite", **_: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb") as file:
             file.write(value)
+
+    def put_file(
+        self, lpath: Any, rpath: Any, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **extra: Any
+    ) -> None:
+        """fsspec only looks whether the name is free, and would overwrite a file that appears after that."""
+        super().put_file(lpath, rpath, callback, mode, exclusive=mode == "create", **extra)
 
     def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         with self.client.open(path) as file:
@@ -317,46 +331,51 @@ class CatenaFileSystem(AbstractFileSystem):
             answers.append(_read_slice(file, start, end) if answer is None else answer)
         return answers
 
+    def open(
+        self,
+        path: Path,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        *,
+        exclusive: bool = False,
+        **options: Any,
+    ) -> Any:
+        """As fsspec's, but `close` and a commit reach every layer of a file that is being written."""
+        if "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        path = self._strip_protocol(path)
+        compression = get_compression(path, compression)
+        binary = mode if "b" in mode else mode.replace("t", "") + "b"
+        transaction = self._transaction if self._intrans else None
+        autocommit = options.get("autocommit", transaction is None)
+        file = self._open(path, binary.replace("w", "x") if exclusive else binary, autocommit)
+        layers: list[Any] = [file]
+        try:
+            if compression is not None:
+                layers.insert(0, Compressed(file, compr[compression](file, mode=binary[0])))
+            if "b" not in mode:
+                text = {name: options[name] for name in ("encoding", "errors", "newline") if name in options}
+                layers.insert(0, io.TextIOWrapper(layers[0], **text))
+            if isinstance(file, Draft):
+                file.wrappers = layers[:-1]
+                (transaction or self.transaction).add(file)
+        except BaseException:
+            with suppress(OSError):
+                file.discard() if isinstance(file, Draft) else file.close()
+            raise
+        return layers[0]
+
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> File:
         if "r" in mode:
             return self.client.open(path, mode)
         self._prepare_for(path)
-        return self.client.open(path, mode) if autocommit else _Draft(self.client, plain(path), mode)
+        return self.client.open(path, mode) if autocommit else Draft(self.client, plain(path), mode)
 
     def _prepare_for(self, path: str) -> None:
         if self.auto_mkdir and not self.exists(parent := self._parent(path)):
             self.makedirs(parent, exist_ok=True)
-
-
-class _Draft(File):
-    """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
-
-    def __init__(self, client: Client, path: str, mode: str, permissions: int = 0o666) -> None:
-        self._target, self._replaces = path, "w" in mode
-        hidden = posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
-        super().__init__(client, hidden, "x+b" if "+" in mode else "xb", permissions=permissions)
-        self._failure: BaseException | None = None
-        if "a" in mode:
-            self.discard()
-            raise ValueError("an append cannot be part of a transaction")
-
-    def close(self) -> None:
-        try:
-            super().close()
-        except BaseException as failure:
-            self._failure = failure
-            raise
-
-    def commit(self) -> None:
-        self.close()
-        if self._failure is not None:
-            raise OSError(errno.EIO, "it was not written in full", self._target) from self._failure
-        self._client.rename(self.name, self._target, replace=self._replaces)
-
-    def discard(self) -> None:
-        with suppress(OSError):
-            self.close()
-        self._client.unlink(self.name)
 
 
 def _describe(path: str, status: stat_result, is_link: bool = False) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 import errno
 import gzip
+import io
 import os
 import pickle
 import shutil
@@ -11,7 +12,7 @@ from contextlib import suppress
 import fsspec
 import pytest
 from fsspec.tests import abstract
-from support import MIB, interpreter, noise
+from support import MIB, Child, interpreter, noise
 
 import catena
 
@@ -99,6 +100,17 @@ def test_a_move_is_a_rename(fs, home):
     fs.mv(f"{home}/*.x", f"{home}/into")
     assert fs.find(home) == [f"{home}/into/{name}" for name in ("1.x", "2.x", "f")]
     assert fs.info(f"{home}/into/f")["ino"] == inode
+
+
+def test_a_move_to_a_link_to_a_directory_goes_into_that_directory(fs, home):
+    fs.pipe({f"{home}/{name}": b"" for name in ("a", "b", "old/kept", "new/kept")})
+    for link, target in {"latest": "old", "next": "new", "c": f"{home}/new/kept"}.items():
+        fs.symlink(target, f"{home}/{link}")
+    for name in "abc":
+        fs.mv(f"{home}/{name}", f"{home}/latest")
+    assert fs.ls(f"{home}/old") == [f"{home}/old/{name}" for name in ("a", "b", "c", "kept")]
+    fs.mv(f"{home}/next", f"{home}/latest")
+    assert fs.client.readlink(f"{home}/latest") == "new"
 
 
 def test_a_move_saves_what_another_client_of_the_process_has_written(home, mounted):
@@ -205,6 +217,66 @@ def test_a_transaction_shows_its_files_only_when_it_commits(fs, home):
         raise ZeroDivisionError
     assert fs.cat(f"{home}/*") == {f"{home}/f": b"first"}
     assert fs.ls(home) == [f"{home}/f"]
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize("mode, data", [("w", "step 2"), ("wb", b"step 2")], ids=["text", "binary"])
+def test_a_commit_includes_what_an_open_file_holds(fs, home, compression, mode, data):
+    with fs.transaction:
+        file = fs.open(f"{home}/f", mode, compression=compression)
+        file.write(data)
+    with fs.open(f"{home}/f", compression=compression) as reader:
+        assert reader.read() == b"step 2"
+    file.close()
+
+
+def test_a_commit_does_not_drop_what_the_programs_own_buffer_holds(fs, home):
+    with fs.transaction:
+        plain = fsspec.open(f"catena:/{home}/plain", "w").open()
+        packed = io.TextIOWrapper(fs.open(f"{home}/packed", "wb", compression="gzip"))
+        plain.write("late"), packed.write("late")
+    plain.close()
+    assert fs.cat(f"{home}/plain") == b"late"
+    pytest.raises(ValueError, packed.close)
+
+
+def test_a_commit_that_fails_ends_the_transaction(fs, home, monkeypatch):
+    # Older versions of fsspec would not end it, so none may be relied on.
+    monkeypatch.delattr(fsspec.transaction.Transaction, "complete")
+    fs.pipe(f"{home}/claim", b"theirs")
+    with pytest.raises(FileExistsError), fs.transaction:
+        fs.pipe_file(f"{home}/claim", b"mine", mode="create")
+        fs.pipe(f"{home}/discarded", b"")
+    fs.pipe(f"{home}/later", b"later")
+    assert fs.cat(fs.ls(home)) == {f"{home}/claim": b"theirs", f"{home}/later": b"later"}
+
+
+def test_a_second_transaction_does_not_drop_the_files_of_the_first(fs, home):
+    with fs.transaction:
+        fs.pipe(f"{home}/a", b"")
+        pytest.raises(RuntimeError, fs.transaction.__enter__)
+    fs.start_transaction()
+    fs.pipe(f"{home}/b", b"")
+    with fs.transaction:
+        pass
+    fs.end_transaction()
+    assert fs.ls(home) == [f"{home}/a", f"{home}/b"]
+
+
+def test_a_draft_that_nothing_would_commit_is_refused(fs, home, monkeypatch):
+    with fs.transaction:
+        assert Child(lambda: bool(pytest.raises(RuntimeError, fs.pipe, f"{home}/f", b""))).result()
+    fs.start_transaction()
+    # As if another thread ended it at that moment.
+    monkeypatch.setattr(fs, "_prepare_for", lambda _: fs.end_transaction())
+    pytest.raises(RuntimeError, fs.pipe, f"{home}/f", b"")
+    assert fs.ls(home) == []
+
+
+def test_an_upload_that_must_create_its_file_overwrites_none(fs, home, mounted, monkeypatch):
+    monkeypatch.setattr(fs, "_prepare_for", lambda _: (mounted[0] / "claim").write_bytes(b"theirs"))
+    pytest.raises(FileExistsError, fs.put_file, __file__, f"{home}/claim", mode="create")
+    assert fs.cat(f"{home}/claim") == b"theirs"
 
 
 def test_a_move_between_volumes_outlasts_a_transaction_that_fails(fs, home):

@@ -3,6 +3,7 @@
 import errno
 import os
 
+import pytest
 from harness import CHUNK, MIB, attempt, checked, expect, libc, write_file
 
 PUNCH_HOLE = 3
@@ -28,3 +29,15 @@ def test_a_punch_does_not_say_that_the_mount_has_gone(lab):
         expect(found == 0 or found.errno in (errno.ENOSPC, errno.EIO), f"a punch gives {found!r}")
         attempt(os.fsync, file)
         attempt(os.close, file)
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_closing_a_compressed_file_of_fsspec_reports_dropped_writes(lab, mode):
+    lab.up()
+    fs, text = lab.package().CatenaFileSystem(), os.urandom(MIB // 2).hex()
+    file = fs.open("/checkpoint", mode, compression="gzip")
+    for server in lab.servers():
+        lab.do("drive-fault", server, "full")
+    attempt(file.write, text.encode() if "b" in mode else text)
+    found = attempt(file.close, seconds=90)
+    expect(isinstance(found, OSError) and found.errno == errno.ENOSPC, f"close gives {found!r}")

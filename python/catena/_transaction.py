@@ -1,0 +1,145 @@
+"""fsspec's transactions, and the compressed files that `open` returns.
+
+No file is closed from outside, except to discard it: a text file ignores a `close` once the file under it is
+closed, and so would drop what it still holds without an error.
+"""
+
+from __future__ import annotations
+
+import errno
+import io
+import os
+import posixpath
+import secrets
+from contextlib import suppress
+from typing import Any
+
+import fsspec.transaction
+
+from ._client import Client
+from ._file import File
+from ._process import PerProcess
+
+
+class Compressed(io.BufferedIOBase):
+    """Writes through a codec. Unlike a codec, it closes its file, which alone can report dropped writes."""
+
+    def __init__(self, file: File, codec: Any) -> None:
+        self._file, self._codec, self.name = file, codec, file.name
+
+    def write(self, data: Any) -> Any:
+        return self._codec.write(data)
+
+    def flush(self) -> None:
+        if not self._codec.closed:
+            self._codec.flush()
+
+    def finish(self) -> None:
+        """Writes the end of the stream. Later writes fail."""
+        if not self._codec.closed:
+            self._codec.close()
+
+    def close(self) -> None:
+        if not self.closed:
+            try:
+                self.finish()
+            finally:
+                self._file.close()
+
+    @property
+    def closed(self) -> bool:
+        return self._file.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return bool(self._codec.seekable())
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return int(self._codec.seek(offset, whence))
+
+    def tell(self) -> int:
+        return int(self._codec.tell())
+
+
+class Draft(File):
+    """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
+
+    def __init__(self, client: Client, path: str, mode: str, permissions: int = 0o666) -> None:
+        self._target, self._replaces = path, "w" in mode
+        self._failure: BaseException | None = None
+        #: What `open` has put around it, outermost first.
+        self.wrappers: list[io.TextIOWrapper | Compressed] = []
+        hidden = posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
+        super().__init__(client, hidden, "x+b" if "+" in mode else "xb", permissions=permissions)
+        if "a" in mode:
+            self.discard()
+            raise ValueError("an append cannot be part of a transaction")
+
+    def close(self) -> None:
+        try:
+            super().close()
+        except BaseException as failure:
+            self._failure = failure
+            raise
+
+    def commit(self) -> None:
+        """A draft that is open stays open, for the sake of buffers that the program has put around it."""
+        if not self.closed:
+            for wrapper in self.wrappers:
+                if isinstance(wrapper, Compressed):
+                    wrapper.finish()
+                elif wrapper.buffer is not None:
+                    wrapper.flush()
+            self.fsync()
+        if self._failure is not None:
+            raise OSError(errno.EIO, "it was not written in full", self._target) from self._failure
+        self._client.rename(self.name, self._target, replace=self._replaces)
+        self.wrappers = []
+
+    def discard(self) -> None:
+        with suppress(OSError):
+            self.close()
+        self.wrappers = []
+        self._client.unlink(self.name)
+
+
+class Transaction(fsspec.transaction.Transaction):
+    """Every draft that it accepts is committed, or else its end raises an error."""
+
+    fs: Any
+
+    def __init__(self, fs: Any, **options: Any) -> None:
+        super().__init__(fs, **options)
+        self._pid, self._has_started = os.getpid(), False
+        self._locks: PerProcess[None] = PerProcess()
+
+    def start(self) -> None:
+        if self._has_started:
+            raise RuntimeError("this file system is already in a transaction")
+        self._has_started = True
+        # fsspec's `start` would forget the drafts made since `start_transaction`.
+        if not self.fs._intrans:
+            self._pid = os.getpid()
+            super().start()
+
+    def add(self, draft: Draft) -> None:
+        with self._locks.here().lock:
+            if self.fs is None or self.fs._intrans and self._pid != os.getpid():
+                raise RuntimeError("the transaction has ended, or belongs to the parent of this process")
+            self.files.append(draft)
+
+    def complete(self, commit: bool = True) -> None:
+        """It ends first, so that no failure can leave later writes going to drafts."""
+        with self._locks.here().lock:
+            if self.fs is not None:
+                self.fs._intrans, self.fs._transaction, self.fs = False, None, None
+        try:
+            while commit and self.files:
+                self.files[0].commit()
+                self.files.popleft()
+        finally:
+            while self.files:
+                with suppress(OSError):
+                    self.files.popleft().discard()
