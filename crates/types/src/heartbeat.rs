@@ -175,6 +175,9 @@ pub struct TargetReport {
     /// Sent with the inventory, for comparison with a damaged drive's.
     #[serde(default)]
     pub staged_versions: Vec<(ChainId, StagedVersions)>,
+    /// Whether it has had a grant since it was opened, so that a manager has admitted it and renewed its memberships.
+    /// The previous release does not say.
+    pub was_granted: Option<bool>,
 }
 
 /// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.

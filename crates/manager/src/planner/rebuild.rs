@@ -7,8 +7,8 @@
 //!
 //! Invariants:
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
-//! - A membership stays current only if its process had a grant from the lost manager. Any other process is
-//!   admitted as a restart.
+//! - A membership stays current only if its drive has had a grant from the lost manager since it was last opened.
+//!   Any other drive is admitted as a restart.
 //! - A chain is not restored while the drives that have not reported could have taken it further.
 //! - A joiner is never kept: nothing says how far it had come.
 
@@ -149,7 +149,8 @@ impl TableRebuild {
         self.targets.values_mut().for_each(|target| {
             (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
         });
-        self.heard.clone().values().for_each(|heartbeat| self.add_server(heartbeat));
+        let backup = self.targets.clone();
+        self.heard.clone().values().for_each(|heartbeat| self.add_server(heartbeat, &backup));
         let chains = self.chain_records(era);
         let servers = self.servers.into_values().map(Record::Server);
         let targets = self.targets.into_values().map(Record::Target);
@@ -172,7 +173,7 @@ impl TableRebuild {
         }
     }
 
-    fn add_server(&mut self, heartbeat: &Heartbeat) {
+    fn add_server(&mut self, heartbeat: &Heartbeat, backup: &BTreeMap<TargetId, TargetRecord>) {
         let Heartbeat { server: name, domain, address, .. } = heartbeat.clone();
         let unused = || ServerId(self.servers.values().map(|server| server.id.0 + 1).max().unwrap_or(0));
         let id = self.servers.get(&name).map_or_else(unused, |server| server.id);
@@ -187,21 +188,17 @@ impl TableRebuild {
             report.failure.is_some() && self.reports().any(|it| it.id == report.id && it.failure.is_none())
         };
         for report in Vec::from_iter(heartbeat.targets.iter().filter(|report| !has_moved(report))) {
-            let before = self.targets.get(&report.id);
-            // Keep the backup's values, so that admission can still detect that the drive is an old copy.
-            let unvetted = before.filter(|_| !was_granted);
-            // If the backup does not know the drive either, nothing shows that it has kept its token.
-            let token = if was_granted { report.continuity_token } else { !report.continuity_token };
-            let record = TargetRecord {
-                continuity_token: unvetted.map_or(token, |before| before.continuity_token),
-                commit_sequence: if was_granted {
-                    report.commit_sequence
-                } else {
-                    unvetted.map_or(0, |before| before.commit_sequence)
-                },
-                intent: before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve),
-                ..TargetRecord::new(report, id, incarnation)
+            let (before, reported) = (backup.get(&report.id), TargetRecord::new(report, id, incarnation));
+            let is_in_backup = before.is_some_and(|it| {
+                (it.incarnation, it.open_sequence) == (heartbeat.incarnation, report.open_sequence)
+            });
+            let mut record = if was_granted && report.was_granted.unwrap_or(is_in_backup) {
+                as_admitted(reported, before)
+            } else {
+                as_awaiting_admission(reported, before)
             };
+            record.intent =
+                before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve);
             self.targets.insert(report.id, record);
         }
     }
@@ -215,6 +212,10 @@ impl TableRebuild {
                 address: *addresses.get(&self.targets.get(&target)?.server)?,
                 drive_incarnation: 0,
             })
+        };
+        let current = |target| {
+            let drive_incarnation = self.targets.get(&target)?.drive_incarnation;
+            Some(Membership { drive_incarnation, ..membership(target)? })
         };
         let mut holders = BTreeMap::<ChainId, Vec<(Version, TargetId)>>::new();
         for report in self.reports() {
@@ -235,7 +236,7 @@ impl TableRebuild {
                 version: ChainVersion(era.first_revision()),
                 revision: era.first_revision() + u64::from(id.0),
                 min_copies: chain.min_copies,
-                members: chain.members.iter().filter_map(|member| membership(member.target)).collect(),
+                members: chain.members.iter().filter_map(|member| current(member.target)).collect(),
                 heirs: chain.heirs.iter().filter_map(|&heir| membership(heir)).collect(),
                 unreconciled: chain.unreconciled.iter().filter_map(|&replica| membership(replica)).collect(),
                 withholds_reads: chain.withholds_reads,
@@ -257,12 +258,30 @@ impl TableRebuild {
                 .for_each(|it| record.add_former_holder(it.target));
             // A drive saves its chains a moment after it learns of them, and can have lost power in between.
             let newest = holders.max().filter(|(newest, _)| newest.chain > chain.version && !chain.abandoned);
-            if let Some(writer) = newest.and_then(|(_, id)| membership(id)) {
+            if let Some(writer) = newest.and_then(|(_, id)| current(id)) {
                 restart_from(&mut record, writer);
             }
             record
         };
         (0..=last.0).map(ChainId).map(record).collect()
+    }
+}
+
+/// The drive's memberships are current. Where it is only an heir, it may have lost writes since it was a member, unless
+/// it still has the backup's token.
+fn as_admitted(reported: TargetRecord, backup: Option<&TargetRecord>) -> TargetRecord {
+    let unproven_in = u32::from(backup.is_none_or(|it| it.continuity_token != reported.continuity_token));
+    TargetRecord { drive_incarnation: unproven_in, unproven_in, ..reported }
+}
+
+/// Records an earlier opening of the drive, with the backup's values, so that admission can still detect an old copy.
+fn as_awaiting_admission(reported: TargetRecord, backup: Option<&TargetRecord>) -> TargetRecord {
+    TargetRecord {
+        open_sequence: reported.open_sequence.saturating_sub(1),
+        // If the backup does not know the drive either, nothing shows that it has kept its token.
+        continuity_token: backup.map_or(!reported.continuity_token, |it| it.continuity_token),
+        commit_sequence: backup.map_or(0, |it| it.commit_sequence),
+        ..reported
     }
 }
 

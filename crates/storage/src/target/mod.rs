@@ -58,6 +58,8 @@ pub struct Target {
     pub drive: Drive,
     /// Higher than that of any target that this process has started before.
     open_sequence: u32,
+    /// See [`TargetReport::was_granted`].
+    was_granted: AtomicBool,
     pub peers: Arc<Peers>,
     pub meter: Meter,
     pub damage: RecentDamage,
@@ -125,6 +127,7 @@ impl Target {
             lost_chunks,
             drive,
             open_sequence,
+            was_granted: AtomicBool::new(false),
             peers,
             meter: Meter::default(),
             damage: RecentDamage::default(),
@@ -170,6 +173,8 @@ impl Target {
 
     /// Passes a grant's chains, leases and discard orders to the replicas. It never waits for the drive.
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
+        // The manager does not wait to admit a drive that has failed.
+        self.was_granted.fetch_or(!self.has_failed(), Relaxed);
         self.lineage_guard.observe(grant);
         self.lost_chunks.set_other_copies(&grant.other_copies);
         for chain in &grant.chains {
@@ -221,6 +226,7 @@ impl Target {
             lost_chains: self.lost_chunks.chains(),
             volume_bytes,
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
+            was_granted: Some(self.was_granted.load(Relaxed)),
         }
     }
 

@@ -95,6 +95,7 @@ impl Bay {
             id: drive.id,
             drive_number: drive_number as u16,
             open_sequence: 0,
+            was_granted: None,
             commit_sequence: drive.commit_sequence,
             commit_sequence_at_open: self.commit_sequence_at_open,
             continuity_token: self.continuity_token,

@@ -185,6 +185,8 @@ impl Cluster {
             drive_number,
             capacity_bytes: 1 << 40,
             free_bytes: 1 << 39,
+            open_sequence: 1,
+            was_granted: Some(false),
             ..TargetReport::default()
         }
     }
@@ -201,6 +203,7 @@ impl Cluster {
             *drive = TargetReport {
                 commit_sequence_at_open: drive.commit_sequence,
                 failure: None,
+                was_granted: Some(false),
                 ..drive.clone()
             };
         }
@@ -635,5 +638,6 @@ impl Node {
         // Its clock is as slow as the manager allows for.
         self.lease_until = now + grant.lease * 21 / 20;
         self.heartbeat.applied = Some(grant.id);
+        self.heartbeat.targets.iter_mut().for_each(|drive| drive.was_granted = Some(true));
     }
 }

@@ -507,6 +507,44 @@ fn a_drive_that_the_backup_does_not_know_proves_nothing_after_a_reboot() {
 }
 
 #[test]
+fn a_drive_that_was_reopened_while_the_table_was_lost_proves_nothing() {
+    for is_previous_release in [false, true] {
+        let (mut cluster, [head, ..]) = with_members(3);
+        let backup = cluster.back_up();
+        for drive in &mut cluster.nodes[head].heartbeat.targets {
+            drive.open_sequence += 1;
+            drive.continuity_token += 1;
+            drive.commit_sequence_at_open = drive.commit_sequence;
+            drive.was_granted = (!is_previous_release).then_some(false);
+        }
+        let rebuild = cluster.rebuild(backup);
+        cluster.set((0..3).filter(|&index| index != head), State::Killed);
+        cluster.restore(rebuild);
+        cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
+        assert_waits(&mut cluster);
+    }
+}
+
+#[test]
+fn a_restore_does_not_forget_that_an_heir_has_rebooted() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    let backup = cluster.back_up();
+    cluster.copy_time = seconds(1000);
+    cluster.set([middle, tail], State::Killed);
+    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
+    reboot(&mut cluster, middle);
+    cluster.until(seconds(10), |cluster| cluster.holds_lease(middle));
+    let rebuild = cluster.rebuild(backup);
+    cluster.set([head], State::Killed);
+    cluster.manager_paused = true;
+    cluster.run(seconds(3));
+    cluster.manager_paused = false;
+    cluster.restore(rebuild);
+    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [middle]);
+    assert_waits(&mut cluster);
+}
+
+#[test]
 fn holders_that_have_no_room_are_compared_all_the_same_and_again_after_the_next_outage() {
     let (mut cluster, [head, middle, tail]) = with_members(3);
     cluster.nodes[head].highest.sequence = 9;

@@ -128,3 +128,18 @@ fn a_drive_moves_while_its_old_server_runs_and_a_restore_leaves_it_there() {
     cluster.run(seconds(5));
     assert!(cluster.holds_lease(0) && cluster.holds_lease(3) && cluster.drives(0).len() == 3);
 }
+
+#[test]
+fn a_drive_that_has_had_a_grant_stays_a_member_if_it_says_so_or_the_backup_does() {
+    let mut cluster = Cluster::of(3);
+    let backup = cluster.back_up();
+    cluster.nodes[0].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
+    cluster.restart(0);
+    cluster.run(seconds(30));
+    cluster.nodes[1].heartbeat.targets.iter_mut().for_each(|drive| drive.was_granted = None);
+    let (latest, rebuild) = (members(&cluster), cluster.rebuild(backup));
+    cluster.restore(rebuild);
+    let restored = cluster.chains();
+    cluster.run(seconds(5));
+    assert_eq!((members(&cluster), cluster.chains()), (latest, restored));
+}
