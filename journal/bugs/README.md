@@ -62,6 +62,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
+| [Replaced chunks were not kept for a backup that meta did not know of](chunks-were-not-kept-for-some-backups.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
@@ -163,6 +164,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
+| [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |

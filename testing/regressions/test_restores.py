@@ -16,8 +16,10 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.wire import Connection, record
 
 METAS = ["meta-0", "meta-1"]
+BACKUP_REQUEST, PREVIOUS_PROTOCOL_VERSION = 6, 7
 
 
 def back_up(lab, name="backup"):
@@ -76,6 +78,75 @@ def test_an_append_after_a_backup_costs_a_file_that_was_once_in_a_snapshot_nothi
     lab.admin("fsck")
     damaged = restore(lab)
     expect(not damaged and attempt(read_file, there) == data, f"the file is lost: {damaged}")
+
+
+def back_up_the_store(lab):
+    """The volume does not learn of this backup."""
+    lab.admin("backup", "--to", lab.scratch / "backup", "--from-store", lab.flag("meta-0", "--store"))
+
+
+def expect_that_an_append_costs_the_backup_nothing(lab, data):
+    here, there = lab.paths("tree/file")
+    write_file(here, b"one more record", len(data))
+    # Gives meta time to delete what it takes for garbage.
+    time.sleep(5)
+    damaged = restore(lab)
+    expect(not damaged and attempt(read_file, there) == data, f"the file is lost: {damaged}")
+
+
+def test_a_backup_that_has_been_restored_can_be_restored_again_after_an_append(lab):
+    lab.up("--etcd")
+    os.mkdir(lab.path(0, "tree"))
+    write_file(lab.path(0, "tree/file"), data := os.urandom(3 * MIB))
+    back_up_the_store(lab)
+    assert not restore(lab)
+    assert read_file(lab.path(0, "tree/file")) == data
+    lab.admin("restore finish")
+    expect_that_an_append_costs_the_backup_nothing(lab, data)
+
+
+def test_chunks_are_kept_for_a_backup_by_the_previous_releases_command(lab):
+    lab.up("--etcd")
+    os.mkdir(tree := lab.path(0, "tree"))
+    write_file(tree / "file", data := os.urandom(3 * MIB))
+    lab.catena("snapshot", "create", tree, "old")
+    lab.catena("snapshot", "delete", tree, "old")
+    back_up_the_store(lab)
+
+    def read_log_as_that_command_does(meta):
+        address, credentials = lab.flag(meta, "--listen"), lab.credentials("admin")
+        connection = Connection(address, credentials, "meta", version=PREVIOUS_PROTOCOL_VERSION)
+        return connection.call([BACKUP_REQUEST, record(0)])[0] == 0
+
+    wait_until(lambda: any(map(read_log_as_that_command_does, METAS)), "the leader has answered")
+    expect_that_an_append_costs_the_backup_nothing(lab, data)
+
+
+def test_a_drive_that_was_reopened_without_its_last_writes_while_the_table_was_lost_serves_nothing_old(lab):
+    lab.up(cache_mib=0)
+    old, new, paths = b"o" * 100_000, b"n" * 100_000, lab.paths("file")
+    write_file(paths[0], old)
+    back_up(lab)
+    server = lab.members("file")[0]
+    lab.copy_disks(server)
+    assert lab.becomes_healthy()
+    write_file(paths[0], new, 0)
+    manager = [word for flag in ["--store", "--listen"] for word in [flag, lab.flag("manager-0", flag)]]
+    lab.do("wipe", "manager-0")
+    lab.forget_logs(server)
+    lab.do("drive-fault", server, "dead")
+    wait_until(lambda: "the drive has stopped" in lab.log(server), "the drive has failed", 100)
+    lab.drive(server).rename(lab.scratch / "failed")
+    (lab.scratch / server / "drive-0").rename(lab.drive(server))
+    wait_until(lambda: "opened a drive" in lab.log(server), "the drive is back", 60)
+
+    credentials = lab.credentials("server")
+    lab.catena("restore", "table", "--from", lab.scratch / "backup", *manager, "--credentials", credentials)
+    lab.do("start", "manager-0")
+    assert lab.becomes_healthy()
+    found = {attempt(read_file, path) == new for path in list(paths) * 30}
+    expect(found == {True}, "a read does not give the synced write")
+    expect(lab.admin("fsck", check=False).status == 0, "the copies differ")
 
 
 def test_a_later_backups_snapshot_is_intact_after_an_earlier_backup_has_been_in_use(lab):

@@ -84,7 +84,7 @@ def tls_context(credentials):
 class Connection:
     """A control connection to a service, "meta" or "manager", or without one an encrypted lane."""
 
-    def __init__(self, address, credentials, service=None, seconds=30):
+    def __init__(self, address, credentials, service=None, seconds=30, version=None):
         host, port = address.split(":")
         self.socket = socket.create_connection((host, int(port)), seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -93,7 +93,7 @@ class Connection:
         self.socket.sendall(greeting)
         self.socket = tls_context(credentials).wrap_socket(self.socket)
         purpose = [0, record(service)] if service else [1, record(True)]
-        terms = self.exchange(record(int.from_bytes(greeting[6:8]), purpose), ">H")[1]
+        terms = self.exchange(record(version or int.from_bytes(greeting[6:8]), purpose), ">H")[1]
         if terms[0] != 0:
             raise ConnectionRefusedError(terms[1])
 

@@ -8,6 +8,7 @@
 //!   trimmed before a file grows.
 //! - The storage servers refuse every writer of an earlier era before the store can be served from.
 //! - Every chunk of an earlier era is frozen for good, since a snapshot in another backup may have it.
+//! - The backup may be restored again, so the chunks that writes replace are kept as for a new backup.
 //! - No chunk of an earlier era is deleted until the operator has finished the restore.
 
 mod damage;
@@ -194,6 +195,9 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     // An older backup may name these chunks. The sweep finds them after the restore.
     for number in Vec::from_iter(tree.garbage.keys().copied()) {
         tree.apply(Change::Garbage { number, garbage: None });
+    }
+    if tree.format_level.allows(Feature::ChunksKeptForBackups) {
+        tree.apply(Change::Backups(tree.backups.raised(era.first_epoch().0, false)));
     }
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =

@@ -17,7 +17,9 @@ const PROTECTED_BACKUPS: u64 = 2;
 const RAISES_PER_BACKUP: u32 = 2;
 
 impl Backups {
-    pub fn count_request(&mut self, is_complete: bool) {
+    /// From now on, a backup may name the chunks of generations under `below`.
+    pub fn raised(mut self, below: u64, is_complete: bool) -> Self {
+        self.below = below;
         let [latest, earlier, _] = self.raises;
         if !is_complete {
             self.raises[0] = latest.saturating_add(1);
@@ -25,6 +27,7 @@ impl Backups {
             // Any other completion is a retry.
             (self.completed, self.raises) = (self.completed + 1, [0, latest, earlier]);
         }
+        self
     }
 
     /// How many more copies of each chunk may be kept because backups have failed. Nothing tells those from slow ones.

@@ -11,7 +11,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
 
 use super::Volume;
-use crate::tree::{Backups, Change, Garbage, Taint, Tree};
+use crate::tree::{Change, Garbage, Taint, Tree};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
@@ -205,9 +205,7 @@ impl Volume {
     /// From now on, a backup may name any chunk that exists.
     pub(super) fn keep_for_backup(&mut self, is_complete: bool) {
         if self.tree.format_level.allows(Feature::ChunksKeptForBackups) {
-            let mut backups = Backups { below: self.serial + 1, ..self.tree.backups };
-            backups.count_request(is_complete);
-            self.change(Change::Backups(backups));
+            self.change(Change::Backups(self.tree.backups.raised(self.serial + 1, is_complete)));
         }
     }
 

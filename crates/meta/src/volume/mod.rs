@@ -328,6 +328,10 @@ impl Volume {
             self.change(Change::FormatLevel(level));
             self.store_gaps();
             self.store_sync_states();
+            // A lower level records no backups, so one may name the chunks of any file.
+            if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {
+                self.keep_for_backup(false);
+            }
         }
     }
 

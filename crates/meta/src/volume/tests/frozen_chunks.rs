@@ -162,6 +162,18 @@ fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has
 }
 
 #[test]
+fn a_replaced_chunk_is_kept_for_a_backup_from_before_the_upgrade_was_finalised() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel(3));
+    let inode = rig.make_written("file", 10);
+    let chunk = rig.volume.tree.inodes[&inode].layout.place(0).unwrap().chunk(inode, 0);
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let owned = rig.info(A, acquire(inode, Want::Own));
+    rig.call(A, commit(&owned, 20, AfterCommit::Release)).unwrap();
+    assert!(rig.garbage().is_empty() && rig.volume.tree.is_kept_for_backups(chunk));
+}
+
+#[test]
 fn backups_that_keep_failing_do_not_take_a_volume_beyond_its_limit_on_chunks() {
     const SIZE: u64 = 16 * CHUNK;
     let mut rig = Rig::new();
