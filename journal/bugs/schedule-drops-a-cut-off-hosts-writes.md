@@ -6,7 +6,7 @@
 
 **Cause.** A scheduled snapshot took every write lease in its tree, as a snapshot that a user asks for does.
 
-**Fix.** A scheduled snapshot fails, and is retried, while an expired session may have unsynced writes in the tree. An owner that had synced everything does not hold it up, and still loses its lease.
+**Fix.** A scheduled snapshot fails, and is retried, while an expired session may have unsynced writes in the tree. It was [later extended](schedule-took-a-cut-off-hosts-synced-files.md) to writers that had synced everything.
 
 **Cost.** A host that dies with unsynced writes can stop a tree's schedule for an hour, unless some call uses those files. The schedule's alert fires meanwhile.
 

@@ -667,6 +667,40 @@ def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
     assert read_file(tree / "file") == b"data"
 
 
+def test_a_schedule_leaves_a_cut_off_host_its_descriptors_and_stores(lab):
+    lab.up()
+    (tree := lab.path(0, "tree")).mkdir()
+    log, array = (os.open(tree / name, os.O_RDWR | os.O_CREAT) for name in ("log", "array"))
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 2)
+    wait_until(lambda: (tree / ".snapshots").exists() and 1 < time.time() % 10 < 4, "no snapshot is due")
+    for descriptor in log, array:
+        os.write(descriptor, b"first")
+        os.fsync(descriptor)
+    (mapping := Mapping(array, 5)).store(0, b"FIRST")
+    lab.do("cut", "mount-0")
+    time.sleep(25)  # The host's lease ends, and another snapshot is due after that.
+    lab.do("heal", "mount-0")
+    outcomes = [attempt(os.write, log, b"next"), attempt(os.fsync, log), attempt(mapping.sync)]
+    expect(outcomes == [4, None, None], f"write, fsync and msync give {outcomes}")
+    found = [read_file(lab.path(1, f"tree/{name}")) for name in ("log", "array")]
+    expect(found == [b"firstnext", b"FIRST"], f"the files have {found}")
+
+
+def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
+    lab.up("--volumes=2", mounts=5)
+    here, *elsewhere = lab.paths("volume-1/checkpoint")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"checkpoint")
+    lab.do("cut", "meta-1")
+    time.sleep(3)
+    looks = [in_thread(os.stat, path).settle(0.3) for path in elsewhere]
+    wait_until(lambda: "session has expired" in lab.log("meta-1"), "the host's lease ends")
+    lab.do("heal", "meta-1")
+    sizes = [look.result().st_size for look in looks]
+    outcome = attempt(os.fsync, descriptor)
+    expect(outcome is None and sizes == [10] * 4, f"fsync gives {outcome!r}, and other hosts see {sizes}")
+
+
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.up()
     here, there = lab.paths("file")

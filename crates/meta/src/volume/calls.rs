@@ -250,7 +250,7 @@ impl Volume {
         }
         match self.tree.outcomes.get(&(waiter.client, waiter.sequence)) {
             Some(&outcome) => self.reply_from_outcome(waiter, outcome),
-            None => self.execute(waiter),
+            None => self.await_expired_sessions().and_then(|()| self.execute(waiter)),
         }
     }
 

@@ -9,7 +9,8 @@
 //!
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
-//! the others' files.
+//! the others' files. A volume's only session does expire then, as do all after a long silence. So if every session
+//! has expired, calls wait for those few seconds instead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -28,7 +29,7 @@ use super::followers::SizeNotice;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::takeovers::ReplacedClients;
-use super::{Output, Ticket, Volume};
+use super::{Attempt, Output, Ticket, Volume};
 use crate::tree::{Change, SessionState};
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
@@ -146,6 +147,10 @@ pub struct Sessions {
     limits_updated: Moment,
     /// No session expires before this.
     no_expiry_before: Moment,
+    /// Every session has expired, and no client has been heard since.
+    have_all_expired: bool,
+    /// Until then, calls wait for those sessions to return.
+    no_calls_before: Moment,
 }
 
 impl Sessions {
@@ -160,6 +165,8 @@ impl Sessions {
             max_holds: u32::MAX,
             limits_updated: now,
             no_expiry_before: now,
+            have_all_expired: false,
+            no_calls_before: now,
         }
     }
 
@@ -229,6 +236,26 @@ impl Volume {
                 }
             }
         }
+        self.note_whether_all_have_expired();
+    }
+
+    fn note_whether_all_have_expired(&mut self) {
+        self.sessions.have_all_expired =
+            self.tree.sessions.keys().all(|&client| self.tree.is_expired(client));
+    }
+
+    /// Makes a call wait while sessions that this leader's own partition may have expired have time to return, if one
+    /// of them has anything to lose.
+    pub(super) fn await_expired_sessions(&self) -> Attempt {
+        let has_stake = || {
+            let holders = self.tree.writers.iter().chain(self.tree.early_appends.keys()).map(|&(_, it)| it);
+            let lockers = self.tree.locks.values().flatten().map(|lock| lock.client);
+            holders.chain(lockers).any(|client| self.tree.is_expired(client))
+        };
+        if self.now.moment < self.sessions.no_calls_before && has_stake() {
+            return Err(self.wait_for_time());
+        }
+        Ok(())
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
@@ -327,6 +354,9 @@ impl Volume {
             self.session(client).renewable_at = self.journal.gate();
         }
         let now = self.now.moment;
+        if std::mem::take(&mut self.sessions.have_all_expired) {
+            self.sessions.no_calls_before = now + RECONNECTION_TIME;
+        }
         let session = self.session(client);
         (session.last_heard, session.inherited_silence) = (now, Duration::ZERO);
     }
@@ -535,6 +565,7 @@ impl Volume {
         }
         self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);
+        self.note_whether_all_have_expired();
     }
 
     fn stop_awaiting(&mut self, client: ClientId) {

@@ -126,14 +126,14 @@ impl Volume {
         result
     }
 
-    /// Whether [`Self::quiesce_members`] would drop unsynced writes of a session that has expired, and may yet return.
-    pub(super) fn has_member_with_expired_writes(&self) -> bool {
+    /// Whether [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may yet
+    /// return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
+    pub(super) fn has_member_with_expired_writer(&self) -> bool {
         let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
             self.tree.is_expired(client) && self.is_behind_barrier(inode)
         };
-        let mut writers = self.tree.writers.iter().filter(is_at_risk);
         let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
-        writers.any(|&(inode, client)| self.may_have_unsynced_writes(inode, client))
+        self.tree.writers.iter().any(|writer| is_at_risk(&writer))
             || appenders.any(|&(inode, client)| {
                 self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
             })

@@ -167,7 +167,7 @@ impl Volume {
             return Err(Error::VolumeFull.into());
         }
         // Nobody has asked for a scheduled snapshot, so it is tried again later rather than cost a host its writes.
-        if waiter.is_scheduled && self.has_member_with_expired_writes() {
+        if waiter.is_scheduled && self.has_member_with_expired_writer() {
             return Err(Error::SnapshotTimedOut.into());
         }
         let container = self.tree.container_of(directory);

@@ -146,6 +146,27 @@ fn after_a_leader_was_partitioned_the_first_client_back_takes_nothing_from_the_l
 }
 
 #[test]
+fn once_all_sessions_have_expired_the_first_client_back_leaves_the_others_time_to_return() {
+    for has_failover in [false, true] {
+        let mut rig = Rig::new();
+        let owned = rig.make_owned(A, "file");
+        [A, B, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
+        rig.pass(320 * SECOND);
+        assert!([A, B, C].into_iter().all(|client| rig.volume.tree.is_expired(client)));
+        if has_failover {
+            rig.fail_over();
+        }
+
+        rig.rejoin(B, Vec::new());
+        rig.send(B, acquire(owned.inode, Want::Own));
+        rig.pass(2 * SECOND);
+        assert!(rig.volume.tree.writers.contains(&(owned.inode, A)));
+        rig.pass(2 * SECOND);
+        assert!(!rig.volume.tree.writers.contains(&(owned.inode, A)));
+    }
+}
+
+#[test]
 fn a_session_that_never_returns_ends() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);

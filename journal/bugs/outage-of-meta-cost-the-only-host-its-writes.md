@@ -1,0 +1,18 @@
+# An outage of meta cost a volume's only host its unsynced writes
+
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+
+**How it showed.** Only one host had used a volume, and it had unsynced writes. Meta was partitioned from all hosts for 13 s, while other hosts called `stat` on the file.
+Afterwards they saw an empty file, and the writer's `fsync` gave `EIO`. The previous release does the same.
+
+**Found by.** An outside tester of the metadata service.
+
+**Cause.** A leader that hears no host expires no session, but only if there are at least two, and for at most five minutes. Otherwise the first host to reach it took the others' files before they had reconnected.
+
+**Fix.** If every session has expired, and one of them has a write lease or a lock, calls wait for 3 s after a host is next heard, or until those sessions have returned. A new leader does the same.
+We kept the expiry itself, which lets schedules and the collection of garbage go on after the death of a volume's last host.
+
+**Cost.** If a volume's last host died while it was writing or had a lock, the next host's first calls wait for 3 s.
+
+**Test.** `test_an_outage_of_meta_costs_a_volumes_only_host_nothing` in `testing/regressions/test_write_guarantees.py`, and
+`once_all_sessions_have_expired_the_first_client_back_leaves_the_others_time_to_return` in `crates/meta/src/volume/tests/leases.rs`.
