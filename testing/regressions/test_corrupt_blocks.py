@@ -204,6 +204,38 @@ def sealed_records(length):
     return b"".join(sealed(os.urandom(4 * KIB - 4)) for _ in range(length // (4 * KIB)))
 
 
+def records_with_the_checksum_of_zeros(length):
+    """Records that end with their CRC-32C as Linux computes it, with no inversion."""
+    record, crc = os.urandom(4 * KIB - 4), 0
+    for byte in record:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return (record + crc.to_bytes(4, "little")) * (length // (4 * KIB))
+
+
+def test_an_unreadable_block_that_has_the_checksum_of_zeros_is_not_read_as_zeros(lab):
+    lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
+    data, names = records_with_the_checksum_of_zeros(2 * BLOCK), [f"file-{number}" for number in range(12)]
+    for name in names:
+        write_file(lab.path(0, name), data)
+    lab.do("drive-fault", "storage-0", "--drive", 0, "unreadable")
+    wrong = {name: summary(found) for name in names * 5 if (found := read_file(lab.path(1, name))) != data}
+    expect(not wrong, f"with one unreadable drive, the files have {wrong}")
+
+
+def test_a_corrupt_block_that_has_the_checksum_of_zeros_is_not_repaired_with_zeros(lab):
+    lab.up(cache_mib=0)
+    data = os.urandom(BLOCK) + records_with_the_checksum_of_zeros(BLOCK) + os.urandom(2 * BLOCK)
+    write_file(lab.path(0, "file"), data)
+    for server in lab.servers():
+        lab.flip_bit(server, data[BLOCK : 2 * BLOCK])
+    lab.admin("fsck", "--data", check=False)
+    found = [attempt(read_file, lab.path(1, "file")) for _ in range(5)]
+    wrong = [summary(it) for it in found if isinstance(it, bytes)]
+    expect(not wrong, f"a block is corrupt on every drive, and reads give {wrong}")
+
+
 def test_a_killed_write_stores_no_other_files_bytes_that_have_the_same_checksums(lab):
     lab.up(servers=4, cache_mib=0)
     old, new, foreign = (sealed_records(4 * KIB) * 64 for _ in range(3))

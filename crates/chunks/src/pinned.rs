@@ -41,13 +41,17 @@ impl Pinned {
     }
 
     /// The bytes of `range`, which must be whole blocks of the chunk, read one block at a time. Blocks that are
-    /// unreadable or corrupt, and not in the cache, are left as zeros, and listed by their ranges in the chunk.
+    /// unreadable or corrupt, and not in the cache, get filler that fails their checksums, and are listed by their ranges in the chunk.
     pub fn read_intact(&self, range: Range<u32>) -> (Vec<u8>, Vec<Range<usize>>) {
         let (start, mut bytes) = (range.start as usize, vec![0; range.len()]);
         let blocks = block_pieces(0, bytes.len()).filter(|block| {
             let range = (start + block.start) as u32..(start + block.end) as u32;
-            let read = self.read(range.clone()).ok().or_else(|| self.cached_block(range));
-            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_none()
+            let read = self.read(range.clone()).ok().or_else(|| self.cached_block(range.clone()));
+            match &read {
+                Some(good) => bytes[block.clone()].copy_from_slice(good.bytes()),
+                None => self.record.fill_lost_block(range.start, &mut bytes[block.clone()]),
+            }
+            read.is_none()
         });
         let bad = blocks.map(|block| start + block.start..start + block.end).collect();
         (bytes, bad)

@@ -209,14 +209,14 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// After a media error, reads one block at a time and leaves zeros for those that cannot be read. They fail the
+/// After a media error, reads one block at a time and leaves filler for those that cannot be read. They fail the
 /// client's checksums, so it goes to another replica and has this one repaired, exactly as after a flipped bit. A peer
 /// that is repairing its own copy still gets every good block.
 fn read_around_errors(data: &Data, record: &Record, range: Range<u32>, buffer: &mut [u8]) {
     for block in block_pieces(0, range.len()) {
         let in_chunk = range.start + block.start as u32..range.start + block.end as u32;
-        if data.read_unverified(record, in_chunk, &mut buffer[block.start..]).is_err() {
-            buffer[block].fill(0);
+        if data.read_unverified(record, in_chunk.clone(), &mut buffer[block.start..]).is_err() {
+            record.fill_lost_block(in_chunk.start, &mut buffer[block]);
         }
     }
 }

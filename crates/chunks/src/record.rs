@@ -97,6 +97,15 @@ impl Record {
         self.checksums[blocks].iter().map(|checksum| checksum.0).collect()
     }
 
+    /// Fills the block at `offset` with bytes that do not match its checksum. Zeros will not always do, since some data
+    /// has their checksum.
+    pub fn fill_lost_block(&self, offset: u32, block: &mut [u8]) {
+        block.fill(0);
+        if self.checksums_in(offset..offset + 1) == [catena_types::checksum(block)] {
+            block[0] = 1;
+        }
+    }
+
     /// Takes a block's place on the drive from `other`, if that is the same block.
     pub fn share_block(&mut self, number: u32, other: &Self) -> bool {
         let start = number * BLOCK_BYTES;

@@ -409,7 +409,7 @@ impl ReplicaHandle {
     }
 }
 
-/// A lost block whose checksum is not known gets one that its zeros do not match.
+/// A lost block whose checksum is not known gets one that its filler does not match.
 fn partial_copy(payload: &Payload, lost_blocks: &[u32], lost_checksums: &[u32]) -> PartialCopy {
     let with_checksum = |(place, &number): (usize, &u32)| {
         let unknown = !payload.checksums().get(number as usize)?;
