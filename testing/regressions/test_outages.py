@@ -308,3 +308,46 @@ def test_forget_says_that_a_lone_survivor_still_waits_for_trust(lab):
     expect("catena trust" in said and "being rebuilt" not in said, f"forget says {said!r}")
     trust_when_asked(lab, all_chains_wait)
     expect_contents(lab.path(1, "file"), b"synced")
+
+
+def test_a_drive_that_is_restored_to_one_snapshot_and_then_to_a_later_one_serves_nothing_stale(lab):
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("there are no loop devices")
+    server, image = "storage-0", lab.scratch / "image"
+
+    def start():
+        lab.run("mount", "-o", "loop", image, lab.data(server))
+        lab.do("start", server)
+
+    def stop(*others, snapshot=None):
+        lab.kill(server, *others)
+        lab.run("umount", lab.data(server))
+        if snapshot:
+            lab.run("cp", "--sparse=always", image, lab.scratch / snapshot)
+
+    lab.up(cache_mib=0)
+    write_file(lab.path(0, "file"), b"oldest")
+    lab.kill(server)
+    lab.run("mkfs.ext4", "-q", "-d", lab.data(server), image, "2G")
+    start()
+    assert lab.becomes_healthy()
+    stop(snapshot="monday")
+    start()
+    assert lab.becomes_healthy()
+    for _ in range(600):  # More commits than all that follow.
+        write_file(lab.path(0, "file"), b"older ", 0)
+    stop(snapshot="tuesday")
+
+    (lab.scratch / "monday").rename(image)
+    start()
+    write_file(lab.path(0, "file"), b"newest", 0)
+    assert lab.becomes_healthy()
+    time.sleep(2)  # Nothing shows when the manager has heard of the last commits.
+    stop("storage-1", "storage-2")
+    (lab.scratch / "tuesday").rename(image)
+    start()
+    read = in_thread(read_file, lab.path(1, "file"))
+    read.has_ended(8)
+    lab.each("start", "storage-1", "storage-2")
+    found = read.outcome(60)
+    expect(found == b"newest", f"a read gives {found!r}")

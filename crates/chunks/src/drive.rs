@@ -84,7 +84,7 @@ pub struct Drive {
 
 /// A whole copy of a chunk, but for some blocks.
 pub struct PartialCopy {
-    /// Has zeros in place of the lost blocks.
+    /// Has filler in place of the lost blocks, which fails their checksums.
     pub payload: Payload,
     /// The number of each lost block, and the checksum that it should have.
     pub lost_blocks: Vec<(u32, u32)>,
@@ -153,7 +153,8 @@ impl Drive {
                 let directory = directory.display();
                 tracing::warn!(%directory, %error, "cannot save the commit watermark, so after a restart this drive cannot serve a chain until a second replica is up");
             };
-            Watermark::open(directory, id, engine.commit_sequence()).inspect_err(warn).ok()
+            let mark_drive = || engine.directory.change_continuity_token();
+            Watermark::open(directory, id, engine.commit_sequence(), mark_drive).inspect_err(warn).ok()
         });
         let token = engine.watermark.as_ref().map_or_else(rand::random, |watermark| watermark.token);
         if options.preallocate {

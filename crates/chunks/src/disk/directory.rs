@@ -177,6 +177,13 @@ impl Directory {
         Ok((identity.ctime() << 30 ^ identity.ctime_nsec()) as u64 ^ log.ino())
     }
 
+    /// Durably gives the directory a [token](Self::continuity_token) that none of its snapshots has.
+    pub fn change_continuity_token(&self) -> io::Result<()> {
+        let identity = fs::File::open(self.path.join(IDENTITY_FILE))?;
+        identity.set_modified(std::time::SystemTime::now())?;
+        identity.sync_all()
+    }
+
     /// The chain table's lineage, as last recorded. It only serves to detect a manager with the wrong store, so a
     /// damaged file counts as absent.
     pub fn lineage(&self) -> Option<Lineage> {

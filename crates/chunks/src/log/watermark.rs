@@ -4,6 +4,9 @@
 //! The sequence is saved before the commit that it counts is acknowledged. So a drive that opens at or above its
 //! watermark has lost nothing, and keeps its *token*. In every other case it gets a new token, which tells the manager
 //! that the drive may have lost writes. The file is never synced, so it is valid only until the machine reboots.
+//!
+//! A new token also takes the watermark back to the drive's sequence. A snapshot from before may have a higher one, and
+//! lack every later write. So the drive is marked first, which tells it apart from all its earlier snapshots.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,8 +24,14 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    pub fn open(directory: &Path, target: TargetId, commit_sequence: u64) -> io::Result<Self> {
-        Self::open_in_boot(directory, target, commit_sequence, &fs::read(BOOT_ID)?)
+    /// Calls `mark_drive` before it saves a new token.
+    pub fn open(
+        directory: &Path,
+        target: TargetId,
+        commit_sequence: u64,
+        mark_drive: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<Self> {
+        Self::open_in_boot(directory, target, commit_sequence, &fs::read(BOOT_ID)?, mark_drive)
     }
 
     /// Whether the drive has been opened since the machine started.
@@ -36,12 +45,13 @@ impl Watermark {
         target: TargetId,
         commit_sequence: u64,
         boot: &[u8],
+        mark_drive: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let path = path_of(directory, target);
         let surviving_token =
             fs::read(&path).ok().and_then(|saved| token_if_current(&saved, commit_sequence, boot));
-        let token = surviving_token.unwrap_or_else(rand::random);
+        let token = surviving_token.map_or_else(|| mark_drive().map(|()| rand::random()), Ok)?;
         let file = File::options().write(true).create(true).truncate(surviving_token.is_none()).open(path)?;
         file.write_all_at(&[&commit_sequence.to_le_bytes(), &token.to_le_bytes(), boot].concat(), 0)?;
         Ok(Self { file, token })
@@ -71,7 +81,7 @@ mod tests {
     fn a_token_lasts_until_the_drive_is_behind_or_the_machine_restarts() {
         let directory = tempfile::tempdir().unwrap();
         let open = |commit_sequence, boot| {
-            Watermark::open_in_boot(directory.path(), TargetId(1), commit_sequence, boot).unwrap()
+            Watermark::open_in_boot(directory.path(), TargetId(1), commit_sequence, boot, || Ok(())).unwrap()
         };
         let first = open(5, b"one");
         first.save(7).unwrap();
