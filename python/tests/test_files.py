@@ -330,6 +330,23 @@ def test_a_buffer_may_be_a_mapping_of_the_same_file(home, mounted, call, expecte
     assert (mounted[1] / "f").read_bytes() == expected(data)
 
 
+def test_a_reader_may_read_into_a_mapping_of_the_same_file(home, mounted):
+    (mounted[1] / "f").write_bytes(data := noise(8 * MIB))
+    program = """
+        import mmap
+        with open(sys.argv[2], "r+b") as mounted, client.open(path) as file:
+            mapping = mmap.mmap(mounted.fileno(), 0)
+            assert file.pread_into(memoryview(mapping)[4 << 20 : 5 << 20], 0) == 1 << 20
+            mapping.flush()
+    """
+    with interpreter(program, f"{home}/f", mounted[0] / "f") as process:
+        try:
+            assert process.wait(60) == 0
+        finally:
+            process.kill()
+    assert (mounted[1] / "f").read_bytes() == data[: 4 * MIB] + data[:MIB] + data[5 * MIB :]
+
+
 def drop_a_write(home, mounted, then):
     """Runs `then` in a process whose write to `path` was dropped. Returns what each `attempt` there gave."""
     program = f"""

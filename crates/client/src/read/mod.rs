@@ -45,12 +45,25 @@ impl Client {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(into.len() as u64);
         let wanted = CachedRead { handle, range, read_kind: ReadKind::Buffered, is_copied: true };
-        let attempt = |state: &mut Guard<'_>| match core.try_cache(state, &wanted)? {
-            Cached::Parts(parts) => Ok(Some(Guard::unlocked(state, || concatenate(&parts, into)))),
-            Cached::Nothing => core.read_to_end(&file, state, offset, into),
-            Cached::LeaseEnded => Ok(None),
+        // `into` may be a mapping of this very file, whose page faults would end the lease of every attempt. So only the
+        // first reads straight into it.
+        let (mut is_repeated, mut copy) = (false, None);
+        let attempt = |state: &mut Guard<'_>| {
+            let into = match std::mem::replace(&mut is_repeated, true) {
+                true => &mut copy.get_or_insert_with(|| Buffer::new(into.len()))[..],
+                false => &mut into[..],
+            };
+            match core.try_cache(state, &wanted)? {
+                Cached::Parts(parts) => Ok(Some(Guard::unlocked(state, || concatenate(&parts, into)))),
+                Cached::Nothing => core.read_to_end(&file, state, offset, into),
+                Cached::LeaseEnded => Ok(None),
+            }
         };
-        core.under_lease(&file, &wanted.range, |_| (), attempt).map_err(Error::for_open_file)
+        let filled = core.under_lease(&file, &wanted.range, |_| (), attempt).map_err(Error::for_open_file)?;
+        if let Some(copy) = copy {
+            into[..filled].copy_from_slice(&copy[..filled]);
+        }
+        Ok(filled)
     }
 
     /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes.
