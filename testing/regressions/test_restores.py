@@ -50,6 +50,8 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     os.truncate(here, left)
     os.truncate(here, left + 10)
     assert restore(lab) == ["/tree/file"]
+    checked = lab.admin("fsck", check=False)
+    expect(checked.status != 0 and "/tree/file" in checked.stdout, f"fsck says: {checked.stdout}")
 
     found = attempt(read_file, there, 0, left)
     expect(found == data[:left], f"the bytes that survived read {summary(found)}")

@@ -81,7 +81,7 @@ fn render(report: &Report, status: &Status, read_data: bool) -> String {
 
 fn explanation(flaw: Flaw) -> &'static str {
     match flaw {
-        Flaw::Missing => "MISSING: no copy of these chunks exists, so they give EIO. Replace the files",
+        Flaw::Missing => "MISSING: these chunks, or their ends, are lost and give EIO. Replace the files",
         Flaw::Corrupt => "CORRUPT: a block is bad in every copy, so it gives EIO. Replace the files",
         Flaw::Divergent => {
             "DIVERGENT: the copies differ, so readers may get different bytes. Replace the files, and drain the drives named"

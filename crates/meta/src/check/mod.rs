@@ -38,7 +38,7 @@ const THREADS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
-    /// A layout names a chunk that no member has.
+    /// A layout names a chunk that no member has, or bytes of it are recorded as lost.
     Missing,
     /// A copy fails its checksums, and could not be repaired.
     Corrupt,
@@ -131,6 +131,8 @@ impl Check<'_> {
         for &volume in BTreeSet::from_iter(self.volumes) {
             let state = self.state(volume)?;
             state.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
+            let lost = state.tree.chunks_with_lost_bytes();
+            lost.into_iter().for_each(|chunk| results.add_chunk(Flaw::Missing, chunk));
             expected.add(&state.tree);
             results.report.inodes += state.tree.inodes.len() as u64;
         }

@@ -44,7 +44,8 @@ pub fn find_damage(
         shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
 
     let mut damaged = BTreeSet::from_iter(search.expected.unseen().into_iter().map(|(_, chunk)| chunk));
-    damaged.extend(shortened.iter().map(|it| it.chunk).chain(chunks_with_lost_bytes(tree)));
+    damaged.extend(shortened.iter().map(|it| it.chunk));
+    damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
     let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
     shortened.into_iter().for_each(|shortened| record_loss(tree, shortened));
     Ok(paths)
@@ -67,20 +68,6 @@ fn record_loss(tree: &mut Tree, Shortened { chain, chunk: ChunkId { inode, index
         let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
         tree.apply(Change::Layout { inode, unbound: 0..0, bound });
     }
-}
-
-/// The chunks in which an earlier restore found bytes lost.
-fn chunks_with_lost_bytes(tree: &Tree) -> Vec<ChunkId> {
-    let live =
-        tree.inodes.iter().map(|(inode, file)| (inode, &file.record, &file.layout, tree.origins(inode)));
-    let versions = tree.snapshots.versions.iter();
-    let preserved = versions.map(|(&(inode, _), it)| (inode, &it.record, &it.layout, it.origins.clone()));
-    let mut chunks = Vec::new();
-    for (inode, record, layout, origins) in live.chain(preserved) {
-        let indexes = record.lost().into_iter().map(|bytes| bytes.start / u64::from(CHUNK_BYTES));
-        chunks.extend(indexes.filter_map(|index| Some(origins.chunk(inode, layout.place(index)?, index))));
-    }
-    chunks
 }
 
 struct DamageSearch<'a> {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use catena_types::{ChunkId, InodeId, Layout, Origins};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, InodeId, Layout, Origins};
 use catena_wire::meta::Name;
 
 use super::views::View;
@@ -48,6 +48,21 @@ impl Tree {
         let versions = self.snapshots.versions.iter();
         live.map(|(inode, live)| Contents { inode, layout: &live.layout, origins: self.origins(inode) })
             .chain(versions.map(|(&(inode, _), version)| Contents::of_version(inode, version)))
+    }
+
+    /// The chunks in which a live file or a preserved version has bytes that are recorded as lost.
+    pub fn chunks_with_lost_bytes(&self) -> BTreeSet<(ChainId, ChunkId)> {
+        let live =
+            self.inodes.iter().map(|(inode, file)| (inode, &file.record, &file.layout, self.origins(inode)));
+        let versions = self.snapshots.versions.iter();
+        let preserved = versions.map(|(&(inode, _), it)| (inode, &it.record, &it.layout, it.origins.clone()));
+        let mut chunks = BTreeSet::new();
+        for (inode, record, layout, origins) in live.chain(preserved) {
+            for index in record.lost().into_iter().map(|bytes| bytes.start / u64::from(CHUNK_BYTES)) {
+                chunks.extend(layout.place(index).map(|it| (it.chain, origins.chunk(inode, it, index))));
+            }
+        }
+        chunks
     }
 
     /// The position of each live or preserved entry, once and in order.
