@@ -145,6 +145,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
+| [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
@@ -153,6 +154,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
+| [After a chain resumed from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |

@@ -292,6 +292,7 @@ impl Handler<Meta> for Leadership {
             Request::SetQuota(_)
                 | Request::Backup { .. }
                 | Request::KeepForBackup { .. }
+                | Request::RecordShortChunks { .. }
                 | Request::FinishRestore
                 | Request::Layout(_)
         );
