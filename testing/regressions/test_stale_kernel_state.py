@@ -616,6 +616,27 @@ def test_lookups_of_moved_directories_work_beside_renames_and_when_nesting_is_re
     assert not renames.has_ended()
 
 
+def test_a_renamed_file_in_a_moved_directory_can_be_opened_beside_renames(lab):
+    def hold_the_rename_lock():
+        while True:
+            os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
+            os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
+
+    lab.up()
+    for name in ("p/busy", "q", "x", "y"):
+        lab.path(0, name).mkdir(parents=True)
+    renames = in_process(hold_the_rename_lock)
+    for name in range(10):
+        lab.path(1, f"x/{name}").mkdir()
+        write_file(lab.path(1, f"x/{name}/old"), b"data")
+        assert Mapping(os.open(lab.path(0, f"x/{name}/old"), os.O_RDWR), 4).load(0, 4) == b"data"
+        os.rename(lab.path(1, f"x/{name}/old"), lab.path(1, f"x/{name}/new"))
+        os.rename(lab.path(1, f"x/{name}"), lab.path(1, f"y/{name}"))
+        found = attempt(read_file, lab.path(0, f"y/{name}/new"))
+        expect(found == b"data", f"reading the file gives {found!r}")
+    assert not renames.has_ended()
+
+
 @pytest.mark.parametrize("caller", ["visible", "hidden"])
 def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
     lab.up(hidden_callers=caller == "hidden")

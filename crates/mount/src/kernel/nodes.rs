@@ -458,6 +458,11 @@ impl Nodes {
         }
     }
 
+    /// If so, the kernel may be repeating the thread's call already, and would give the application the next `ESTALE`.
+    pub fn may_have_failed_move(&self, thread: u32) -> bool {
+        self.table.lock().movers.get(&thread).is_some_and(|(_, since)| since.elapsed() < MOVE_RETRY_TIMEOUT)
+    }
+
     /// The node under which the kernel has the directory `node`.
     pub fn parent_node(&self, node: u64) -> Option<u64> {
         let inode = self.inode(node);
