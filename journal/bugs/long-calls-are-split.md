@@ -16,6 +16,7 @@ the last, and a recall waits for that for up to 5 s. Still open, for calls of ov
   `RWF_APPEND` or pauses for a second, and a vector with so many segments that its first request is short, unless a visible caller uses `O_APPEND`.
 - Long appends through a descriptor whose earlier one was cut short by a bad address, or had its mount's process replaced. The mount miscounts their parts until a recall
   has waited 5 s for a part that does not come, or the file is opened again.
+- Long appends beside another append of the same host, through [an alias](growth-missed-the-aliases.md). The kernel's inode lock keeps apart only the calls through one FUSE node.
 - Reads and overwrites, where a split falls inside a chunk. Ownership would serve there too, but the hosts that write slices of one checkpoint would
   then take turns, and each long read would stop the writers.
 

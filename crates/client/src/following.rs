@@ -107,6 +107,11 @@ impl Client {
         Ok(true)
     }
 
+    /// Whether any handle follows the file's size.
+    pub fn is_following(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.handles > 0)
+    }
+
     /// Follows the file again if this client should, and meta may not know: the session has expired, or was a
     /// predecessor's. If this returns true, changes may have been missed.
     pub fn resume_following(&self, inode: InodeId) -> Result<bool> {

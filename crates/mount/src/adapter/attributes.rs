@@ -100,6 +100,9 @@ impl Adapter {
                 let changes =
                     if handle.is_some() { self.check_truncate(node, header, changes)? } else { changes };
                 let mut attributes = self.client.setattr(InodeId(header.node), handle, changes).errno()?;
+                // `getattr` may wait for a recall, and so for the write-backs that this truncate holds up.
+                let inode = attributes.inode;
+                self.growth.raise_aliases(inode, node, || self.client.published_attributes(inode));
                 *keeper = self.keep_last_page(&mut attributes, SizedCall::Truncate);
                 Ok(attributes)
             })?

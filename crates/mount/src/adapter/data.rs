@@ -287,8 +287,12 @@ impl Adapter {
             self.write_back(node, handle, request.offset, bytes)?;
         } else {
             let accepted = || {
-                let has_pages = || !self.files.nodes_with_pages(InodeId(header.node)).is_empty();
-                if !is_ambiguous.get() && bytes.len() >= MIN_EARLY_REPLY_BYTES && !has_pages() {
+                let inode = InodeId(header.node);
+                if !is_ambiguous.get()
+                    && bytes.len() >= MIN_EARLY_REPLY_BYTES
+                    && self.files.nodes_with_pages(inode).is_empty()
+                    && !self.files.has_aliases(inode, node)
+                {
                     self.files.note_write(node, header.unique, range.clone(), false);
                     self.write_parts.answer(node, header.unique, stored.get());
                     is_answered.set(true);
@@ -488,7 +492,9 @@ impl Adapter {
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
         }
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.files.grow(InodeId(header.node), node, request.offset.saturating_add(request.length));
+            let inode = InodeId(header.node);
+            self.files.grow(inode, node, request.offset.saturating_add(request.length));
+            self.growth.raise_aliases(inode, node, || self.client.published_attributes(inode));
         }
         Ok(keeper)
     }
@@ -552,6 +558,7 @@ impl Adapter {
         self.check_may_copy_into(target)?;
         if copied > 0 {
             self.files.note_growth(request.target_node, request.target_offset + copied);
+            self.growth.raise_aliases(target, request.target_node, || self.client.getattr(target));
         }
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }

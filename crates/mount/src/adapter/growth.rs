@@ -1,4 +1,5 @@
-//! Raises the remembered size of the files that are being read, when another host extends them.
+//! Raises the remembered size of the files that are being read, when another host extends them, or this host does so
+//! through another of their nodes.
 //!
 //! The kernel ends an asynchronous read, a copy or a mapping at that size without a request. So the mount
 //! [follows](Client::follow_size) those files, and the other host's call waits for the raise. The sizes are also fetched
@@ -70,7 +71,20 @@ impl Growth {
 
     /// Raises the remembered size to include every write that has returned.
     pub fn catch_up(&self, inode: InodeId) {
-        self.raise(inode, true, || self.client.getattr(inode), || false);
+        self.raise(inode, None, true, || self.client.getattr(inode), || false);
+    }
+
+    /// Call before answering a call through `node` that may have extended the file. `getattr` must include that call.
+    pub fn raise_aliases(
+        &self,
+        inode: InodeId,
+        node: u64,
+        getattr: impl Fn() -> catena_client::Result<Attributes>,
+    ) {
+        // A handle that begins to follow later catches up by itself.
+        if self.files.has_aliases(inode, node) && self.client.is_following(inode) {
+            self.raise(inode, Some(node), true, getattr, || false);
+        }
     }
 
     fn raise_to_announced(&self, inode: InodeId, buffered_size: &dyn Fn() -> Option<u64>) {
@@ -78,7 +92,7 @@ impl Growth {
             let with_size =
                 |published: Attributes| Attributes { size: published.size.max(size), ..published };
             let getattr = || self.client.published_attributes(inode).map(with_size);
-            self.raise(inode, true, getattr, || buffered_size().is_none());
+            self.raise(inode, None, true, getattr, || buffered_size().is_none());
         }
         if buffered_size().is_none() {
             self.catch_up(inode);
@@ -105,16 +119,18 @@ impl Growth {
             {
                 self.catch_up(inode);
             } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
-                self.raise(inode, false, || self.client.published_attributes(inode), || false);
+                self.raise(inode, None, false, || self.client.published_attributes(inode), || false);
             }
         }
     }
 
     /// Raises the remembered size to what `getattr` gives. `is_current` says that it includes the announced writes.
-    /// `is_outdated` can call the raise off at the last moment.
+    /// `is_outdated` can call the raise off at the last moment. `extended` is the node through which this host is
+    /// extending the file. That call has the node's inode lock, and its answer raises the node's size.
     fn raise(
         &self,
         inode: InodeId,
+        extended: Option<u64>,
         is_current: bool,
         getattr: impl Fn() -> catena_client::Result<Attributes>,
         is_outdated: impl Fn() -> bool,
@@ -122,13 +138,18 @@ impl Growth {
         if self.files.nodes_to_raise(inode, u64::MAX).is_empty() || self.client.is_immutable(inode) {
             return;
         }
-        let fetched_after = Instant::now();
+        let (fetched_after, is_meant) = (Instant::now(), |&node: &u64| Some(node) != extended);
         let Ok(found) = getattr() else { return };
         if is_current {
             self.files.void_smaller_sizes(inode, found.size, fetched_after);
-            self.files.check_min_sizes(inode, found.size, |node| self.remembered_size(inode, node));
+            let remembered = |node| is_meant(&node).then(|| self.remembered_size(inode, node))?;
+            self.files.check_min_sizes(inode, found.size, remembered);
         }
-        for node in self.files.nodes_to_raise(inode, found.size) {
+        for node in self.files.nodes_to_raise(inode, found.size).into_iter().filter(is_meant) {
+            // Another host's call has had the pages dropped already.
+            if extended.is_some() {
+                self.files.drop_last_page(node, found.size);
+            }
             let _raising = self.raising.read();
             let fetch = || getattr().errno();
             let take_lock = || {

@@ -231,6 +231,9 @@ impl Adapter {
                 let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
                 let serve = || {
                     let unsent = self.files.keep_pages_fresh(inode, node, &transfer, write)?;
+                    if unsent.is_some() && !is_write_back(&transfer) {
+                        self.growth.raise_aliases(inode, node, || self.client.getattr(inode));
+                    }
                     unsent.into_iter().for_each(reply);
                     Ok(None)
                 };

@@ -351,6 +351,13 @@ impl Files {
         }
     }
 
+    /// Call before the node's size is raised to `size`, which would make the stores past its old size part of the file.
+    pub fn drop_last_page(&self, node: u64, size: u64) {
+        if let Some(file) = self.get(node).filter(|file| file.has_pages && file.min_size < size) {
+            self.drop_around_reads(vec![node], &(file.min_size..size));
+        }
+    }
+
     /// If the answer to a `fallocate` or a `SETATTR` raises the kernel's size, newer kernels zero the last page from the
     /// old size on. A page read that is in flight may just have put another host's bytes there. So this raises the size
     /// first, to what the answer will give.
@@ -451,6 +458,11 @@ impl Files {
         }
     }
 
+    fn drop_around_reads(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
+        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
+        self.await_drops(nodes, bytes, move |node, bytes| page_reads.drop_other_pages(&device, node, bytes));
+    }
+
     /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
     /// that is being served. So it is given up after a second in which no write-back of these nodes was being served, and
     /// the pages behind that write-back are dropped by going around it.
@@ -477,6 +489,10 @@ impl Files {
         if with_extensible_deadline(drop_all, extend).is_none() {
             self.go_around(nodes, bytes);
         }
+    }
+
+    pub fn has_aliases(&self, inode: InodeId, node: u64) -> bool {
+        self.nodes.all(inode).iter().any(|&alias| alias != node)
     }
 
     fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
@@ -756,11 +772,7 @@ impl Files {
         change: impl FnOnce() -> T,
     ) -> T {
         let outcome = self.page_reads.exclude(inode, node, &bytes, || {
-            let (nodes, page_reads) = (self.nodes_with_pages(inode), self.page_reads.clone());
-            let device = self.device.clone();
-            self.await_drops(nodes, &bytes, move |node, bytes| {
-                page_reads.drop_other_pages(&device, node, bytes)
-            });
+            self.drop_around_reads(self.nodes_with_pages(inode), &bytes);
             change()
         });
         self.drop_for_transfer(self.nodes_with_pages(inode), bytes);

@@ -1,0 +1,96 @@
+"""A file that has two FUSE nodes on one host, after another host renamed it or ran chmod, is one file."""
+
+import itertools
+import os
+
+from harness import MIB, PAGE, Mapping, attempt, checked, expect, in_thread, libc, read_file, write_file
+
+ZERO_RANGE = 16
+OLD_SIZE, NEW_SIZE = 5000, 5 * PAGE
+
+
+def renamed(path):
+    return path.rename(f"{path}.renamed")
+
+
+def restricted(path):
+    path.chmod(0o600)
+    return path
+
+
+def copy_to_the_end(file):
+    source = os.open(f"/proc/self/fd/{file}", os.O_RDONLY)
+    assert os.copy_file_range(source, file, 1, 0, NEW_SIZE - 1) == 1
+
+
+GROWTH = {
+    "ftruncate": lambda file: os.ftruncate(file, NEW_SIZE),
+    "fallocate": lambda file: os.posix_fallocate(file, 0, NEW_SIZE),
+    "zero-range": lambda file: checked(libc.fallocate(file, ZERO_RANGE, NEW_SIZE - 10, 10)),
+    "pwrite": lambda file: os.pwrite(file, b"x", NEW_SIZE - 1),
+    "long-pwrite": lambda file: os.pwrite(file, bytes(2 * MIB), NEW_SIZE - 1),
+    "append": lambda file: os.pwritev(file, [bytes(NEW_SIZE - OLD_SIZE)], 0, os.RWF_APPEND),
+    "copy": copy_to_the_end,
+}
+
+
+def opened_twice(lab, name, change):
+    """Two descriptors on host 0, from before and after host 1's change, and the file's path on host 1."""
+    write_file(lab.path(0, name), b"a" * OLD_SIZE)
+    older = os.open(lab.path(0, name), os.O_RDWR)
+    there = change(lab.path(1, name))
+    return older, os.open(lab.path(0, there.name), os.O_RDWR), there
+
+
+def test_a_synced_store_survives_after_its_host_has_extended_the_file_through_an_alias(lab):
+    lab.up()
+    for change, (call, grow) in itertools.product([renamed, restricted], GROWTH.items()):
+        older, newer, there = opened_twice(lab, f"{change.__name__}-{call}", change)
+        mapping = Mapping(older, NEW_SIZE)
+        mapping.store(OLD_SIZE - 4, b"keptpast")
+        grow(newer)
+        mapping.store(OLD_SIZE + 4, b"late")
+        mapping.sync()
+        found = read_file(there, OLD_SIZE - 4, 12)
+        expect(found == b"kept\0\0\0\0late", f"{there.name} has {found} at its old end")
+
+
+def test_reading_reaches_the_bytes_that_its_host_has_added_through_an_alias(lab):
+    lab.up()
+    for change, (call, grow) in itertools.product([renamed, restricted], GROWTH.items()):
+        older, newer, there = opened_twice(lab, f"{change.__name__}-{call}", change)
+        grow(newer)
+        sent = os.sendfile(os.memfd_create("sent"), older, NEW_SIZE - 10, 10)
+        expect(sent == 10, f"sendfile gives {sent} of the last 10 bytes of {there.name}")
+
+
+def test_a_truncate_through_an_alias_removes_the_stores_past_the_end(lab):
+    lab.up()
+    older, newer, there = opened_twice(lab, "file", renamed)
+    mapping = Mapping(older, OLD_SIZE)
+    mapping.store(96, b"keptgone")
+    mapping.store(PAGE, b"gone")
+    os.ftruncate(newer, 100)
+    expect(isinstance(attempt(mapping.try_load, PAGE, 4), OSError), "a page past the end can be loaded")
+    os.ftruncate(newer, OLD_SIZE)
+    mapping.sync()
+    expect(read_file(there, 96) == b"kept".ljust(OLD_SIZE - 96, b"\0"), "the file has the wrong stores")
+
+
+def test_a_file_can_be_extended_through_two_nodes_at_once(lab):
+    def extend(file, first):
+        mapping = Mapping(file, 100 * PAGE)
+        for page in range(first, 100, 2):
+            if page % 4 < 2:
+                os.posix_fallocate(file, page * PAGE, 100)
+            else:
+                os.pwrite(file, b"\0", page * PAGE + 99)
+            mapping.store(page * PAGE, b"s")
+        mapping.sync()
+
+    lab.up()
+    older, newer, there = opened_twice(lab, "file", renamed)
+    for call in [in_thread(extend, older, 0), in_thread(extend, newer, 1)]:
+        call.result()
+    found = read_file(there)[::PAGE]
+    expect(found == b"s" * 100, f"the pages begin with {found}")
