@@ -54,7 +54,7 @@ pub struct KernelFile {
     pub refusals: Refusals,
     #[serde(skip)]
     pub long_writes: LongWrites,
-    /// Counts the times that `min_size` fell.
+    /// Counts the answers that have lowered `min_size`, or that may undo a raise in progress.
     #[serde(skip)]
     pub shrinks: u64,
     #[serde(skip)]
@@ -159,6 +159,7 @@ impl KernelFile {
             self.record_reported_size(end, Instant::now());
         } else {
             self.sizes.allow_shrinking_to(end);
+            self.lower_min_size(end);
         }
     }
 
@@ -180,9 +181,10 @@ impl KernelFile {
     }
 
     fn lower_min_size(&mut self, size: u64) {
+        // The kernel may have acted on a raise long before `min_size` counts it.
+        self.shrinks += u64::from(size < self.min_size || self.sizes.is_being_raised_past(size));
         if size < self.min_size {
             self.min_size = size;
-            self.shrinks += 1;
             self.long_writes.last_part = None;
         }
     }

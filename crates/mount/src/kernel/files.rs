@@ -849,7 +849,7 @@ impl Files {
         self.fetch_and_raise(node, thread, before, fetch, |size| self.device.raise_size(node, size))
     }
 
-    fn fetch_and_raise(
+    pub(super) fn fetch_and_raise(
         &self,
         node: u64,
         thread: u32,
@@ -922,7 +922,7 @@ impl Files {
         table.get(&node).map(|file| file.state().clone())
     }
 
-    fn get(&self, node: u64) -> Option<KernelFile> {
+    pub(super) fn get(&self, node: u64) -> Option<KernelFile> {
         self.table.lock().get(&node).map(|file| file.state().clone())
     }
 

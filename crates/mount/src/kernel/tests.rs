@@ -352,3 +352,15 @@ fn a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size() {
     assert!(!process.files.was_told_more_than(node, 8) && process.files.has_shrunk(node));
     assert!(process.crash().files.has_shrunk(node));
 }
+
+#[test]
+fn a_slow_raise_does_not_count_if_the_kernel_has_learned_a_smaller_size_since() {
+    let short_read: fn(&Files, u64) = |files, node| files.note_end_of_pages(node, 8, true);
+    let stat: fn(&Files, u64) = |files, node| _ = files.getattr(node, 0, || Ok(file(8)));
+    for (meanwhile, may_be_shorter) in [(short_read, true), (stat, true), (|_, _| (), false)] {
+        let process = Process::first();
+        let (files, node) = (&process.files, process.look_up("file", &file(8)));
+        files.fetch_and_raise(node, 0, files.get(node), || Ok(file(72)), |_| meanwhile(files, node)).unwrap();
+        assert_eq!(files.may_be_shorter_than(node, 72), may_be_shorter);
+    }
+}
