@@ -23,12 +23,19 @@ Those calls then also wait for another host's writes to be published.
 - if this host truncates under modified pages, and cannot serve page reads as the owner: another host has stores waiting too, an earlier page read is still asking meta, or the meta leader is of the last release.
   A page read then needs the next lease, and the kernel waits for that read;
 - if the caller needs over 5 s, or a hidden one over 1 s. A hidden `stat` gets only 10 ms, since it holds no lock, as does any hidden call on a mount without root;
-- rarely after a `chmod` on a busy host, [although four causes of that are fixed](slow-stat-or-chmod-zeroed-a-later-write.md). Probably the page read can still wait for the recall, which goes ahead after 5 s;
+- if the meta leader is of the last release, the file is contended, and this client [may not write](chmod-zeroed-a-later-write-during-an-upgrade.md);
+- perhaps after a `chmod` on a very busy host, [although four causes of that are fixed](slow-stat-or-chmod-zeroed-a-later-write.md). See below;
 - if the file's first page is read only after the answer;
 - if this host stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 
-We see one way to close the first gap, and have not built it. The truncate could answer with its size rounded up to a page, so that the kernel zeroes nothing.
-But the kernel would then remember a size that the file never had, and a hidden caller's write or truncate at that size would be refused as [ambiguous](../../docs/semantics.md#ambiguous-writes-and-truncates).
+**What we tried.** For the first gap, a truncate that could keep no lease answered with its size rounded up to a page, so that the kernel zeroes nothing. It first raised the kernel's size past that,
+since a newer kernel also zeroes when a size grows, and it cropped the last page's write-back at the true end. With two hosts' pages modified, the zeros then showed in none of 373 truncates, against 3 of 373 without.
+But the kernel remembers a size that the file never had, and the mount has no message that lowers it. A `sendfile` right after the truncate gave 4,096 bytes of a file of at most 72 in 5 of 53 tries, against none of 50.
+A hidden caller's write at that size was always refused as [ambiguous](../../docs/semantics.md#ambiguous-writes-and-truncates). That trades a rare fault for commoner ones, so we did not keep it.
+
+The failure after a `chmod` was last seen at a load of 400. It did not return in over 50 runs of 30 s, with busy cores or with random delays in the mount.
+With [a fix of that time](truncate-held-up-other-hosts.md) taken out, one run of two with such delays showed a page read waiting 5 s for the recall, so that may have been the cause.
+[A raise that was counted too late](slow-raise-hid-a-smaller-size.md) is another possible one, and is fixed too. Neither is proven, so the test keeps its mark.
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. The last three truncate under modified pages. They are expected to fail, and may pass:
 with only one host's pages modified, one run in thirty failed on a busy machine.

@@ -16,6 +16,7 @@ The client asks for that lease up to eight times, and a page read takes the size
 
 **Cost.** A `stat` of a file that is open, has had pages and has shrunk takes one more call to the kernel. A `chmod`, `chown` or `utimes` of any open file with pages gets a lease for pages, and holds up recalls until its caller has had a core.
 Under a meta leader of the last release, such calls beside other hosts' appends held up every call on the file for 1 to 4 s, and once a load for 7 s. An earlier build took at most 1.3 s. The eight requests are the likely cause.
+The call [now asks for ownership after two](chmod-zeroed-a-later-write-during-an-upgrade.md), but that measurement has not been repeated.
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter` in `testing/regressions/test_mapped_stores.py`, which shows the bug only on a busy machine.
 `a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size` in `crates/mount/src/kernel/tests.rs` covers the first cause.

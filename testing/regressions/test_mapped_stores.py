@@ -627,6 +627,20 @@ SOMETIMES_ZEROES = known_issue("kernel-zeroed-another-hosts-later-write", someti
 @pytest.mark.parametrize("call", ["fstat", "stat", pytest.param("chmod", marks=SOMETIMES_ZEROES)])
 def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
     lab.up(mounts=3)
+    expect_no_zeros_when_found_shorter(lab, call)
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+@pytest.mark.parametrize("call", ["fstat", "chmod"])
+def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_releases_meta(lab, call):
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    lab.up(mounts=3)
+    for mount in range(3):
+        lab.do("upgrade", f"mount-{mount}", "--binary", new)
+    expect_no_zeros_when_found_shorter(lab, call)
+
+
+def expect_no_zeros_when_found_shorter(lab, call):
     write_file(lab.path(0, "file"), bytes(PAGE))
     descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
     look = {

@@ -19,8 +19,10 @@ use crate::{Client, Result, interrupt};
 
 /// The caller may get no core, or its page may be waiting for a chain.
 const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
-/// A leader of protocol version 7 may grant nothing better than a shared lease. But one such lease proves nothing: another
-/// thread may have got it, after a recall overtook the answer.
+/// A leader of protocol version 7 may grant a reader nothing better than a shared lease. But one such lease proves nothing:
+/// another thread may have got it, after a recall overtook the answer. After this many, ownership is asked for.
+const SHARED_LEASES_BEFORE_OWNING: u32 = 2;
+/// A client that may not write cannot ask for that, and gives up.
 const MAX_SHARED_LEASES: u32 = 8;
 
 /// The keepers of one file's lease.
@@ -147,7 +149,10 @@ impl Core {
             } else {
                 // The call may wait for the recall of a lease that another thread gets meanwhile.
                 state.pages.kept_by.take_if(|thread| *thread == std::thread::current().id());
-                self.ask_for_lease(inode, state, Want::Cache, Unsynced::Nothing)?;
+                let may_write = self.endpoint.credentials.claims().scope.may_write(inode.session.volume);
+                let must_own = may_write && shared_leases >= SHARED_LEASES_BEFORE_OWNING;
+                let want = if must_own { Want::Own } else { Want::Cache };
+                self.ask_for_lease(inode, state, want, Unsynced::Nothing)?;
                 shared_leases += u32::from(state.is_shared());
                 if shared_leases == MAX_SHARED_LEASES {
                     break;

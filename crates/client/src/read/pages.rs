@@ -397,17 +397,10 @@ impl Core {
                 interrupt::wait(&inode.changed, state)?;
             } else if !state.allows(want) {
                 state.pages.keepers.asking_reads += 1;
-                let outcome = self.ask_for_lease(inode, state, want, Unsynced::Nothing);
+                let outcome = self.ask_for_pages(inode, state, want);
                 state.pages.keepers.asking_reads -= 1;
                 inode.changed.notify_all();
-                match outcome {
-                    // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
-                    Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {
-                        state.pages.unowned_until = Moment::now() + OWNERSHIP_RETRY_PAUSE
-                    }
-                    outcome => outcome?,
-                }
-                self.leave_unwanted_sharing(inode, state)?;
+                outcome?;
             } else if !inode.session.allows_pages() {
                 inode.wait_while(state, |_| !inode.session.allows_pages())?;
             } else if !is_closed(state) {
@@ -415,6 +408,18 @@ impl Core {
                 return Ok(());
             }
         }
+    }
+
+    /// No keeper may begin meanwhile, since meta could answer only after the kept lease has gone back.
+    fn ask_for_pages(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, want: Want) -> Result<()> {
+        match self.ask_for_lease(inode, state, want, Unsynced::Nothing) {
+            // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
+            Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {
+                state.pages.unowned_until = Moment::now() + OWNERSHIP_RETRY_PAUSE
+            }
+            outcome => outcome?,
+        }
+        self.leave_unwanted_sharing(inode, state)
     }
 
     /// A meta server of protocol version 7 is asked for [`Want::Read`], and may grant a shared lease. Only
