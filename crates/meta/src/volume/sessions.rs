@@ -10,7 +10,7 @@
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
 //! the others' files. A volume's only session does expire then, as do all after a long silence. So if every session
-//! has expired, calls wait for those few seconds instead.
+//! has expired, calls wait for those few seconds instead, and no session ends before then.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -416,8 +416,9 @@ impl Volume {
         polls
             .into_iter()
             .for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
+        let is_anyone_awaited = self.sessions.have_all_expired || now < self.sessions.no_calls_before;
         for (client, silence) in silent {
-            if silence >= SESSION_ENDS_AFTER {
+            if silence >= SESSION_ENDS_AFTER && !is_anyone_awaited {
                 self.end_session(client);
             } else if self.tree.is_expired(client) || is_isolated {
                 continue;

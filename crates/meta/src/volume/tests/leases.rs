@@ -147,11 +147,13 @@ fn after_a_leader_was_partitioned_the_first_client_back_takes_nothing_from_the_l
 
 #[test]
 fn once_all_sessions_have_expired_the_first_client_back_leaves_the_others_time_to_return() {
-    for has_failover in [false, true] {
+    for (silence, has_failover) in
+        [(320 * SECOND, false), (320 * SECOND, true), (2 * SESSION_ENDS_AFTER, false)]
+    {
         let mut rig = Rig::new();
         let owned = rig.make_owned(A, "file");
         [A, B, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
-        rig.pass(320 * SECOND);
+        rig.pass(silence);
         assert!([A, B, C].into_iter().all(|client| rig.volume.tree.is_expired(client)));
         if has_failover {
             rig.fail_over();
