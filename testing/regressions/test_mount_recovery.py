@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import functools
 import itertools
 import os
@@ -470,3 +471,16 @@ def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):
     assert not mount.has_ended(), "the unmount was not stuck"
     mount.kill(signal.SIGTERM)
     expect(mount.has_ended(30), "the supervisor ignores a second signal")
+
+
+@known_issue("crash-without-managers-loses-locks")
+def test_a_lock_outlives_a_crash_while_the_managers_are_down(lab):
+    lab.up()
+    here, there = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))
+    fcntl.flock(here, fcntl.LOCK_EX)
+    rival = in_thread(fcntl.flock, there, fcntl.LOCK_EX)
+    lab.kill("manager-0")
+    lab.crash("mount-0")
+    expect(not rival.has_ended(60), "another host gets the lock")
+    lab.do("start", "manager-0")
+    expect(attempt(os.write, here, b"x") == 1, "the holder cannot write")

@@ -10,7 +10,7 @@ import threading
 import time
 
 import pytest
-from harness import attempt, eventually, expect, read_file, summary, wait_until, write_file
+from harness import attempt, eventually, expect, in_thread, known_issue, read_file, summary, wait_until, write_file
 
 
 class SlowLink:
@@ -78,6 +78,21 @@ def test_a_standby_takes_over_from_a_leader_whose_link_to_etcd_is_slow(lab, kind
     link.seconds = 0.4
     expect(eventually(lambda: re.search("leads|leading", lab.log(f"{kind}-1")[before:])), "nobody takes over")
     expect_service(lab, "calls wait")
+
+
+# On a busy machine the leader can also miss a renewal, and so lose its term.
+@known_issue("narrow-link-to-etcd-stalls-changes", sometimes=True)
+def test_a_standby_takes_over_from_a_leader_whose_link_to_etcd_is_too_narrow_for_its_changes(lab):
+    lab.up("--etcd")
+    files = [lab.path(0, f"file-{number}") for number in range(32)]
+    for file in files:
+        write_file(file, b"")
+    leader = "meta-0" if "leading" in lab.log("meta-0") else "meta-1"
+    for member in range(3):
+        lab.do("cut", leader, "--from", f"etcd-{member}", "--mbit", 1)
+    changes = [in_thread(os.setxattr, file, "user.a", os.urandom(60_000)) for file in files]
+    changes[-1].settle()
+    expect(attempt(os.mkdir, lab.path(1, "directory"), seconds=20) is None, "another host's mkdir waits")
 
 
 def test_a_manager_goes_on_answering_when_its_log_does_not_drain(lab):
