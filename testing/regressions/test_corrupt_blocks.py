@@ -16,6 +16,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -495,3 +496,29 @@ def test_scattered_writes_are_saved_although_a_block_among_them_is_lost(lab, los
     expect(outcome is None, f"fsync gives {outcome!r}")
     write_file(lab.path(0, "file"), data[5 * BLOCK :][:BLOCK], 5 * BLOCK)
     expect_contents(lab, data)
+
+
+@known_issue("lost-write-hides-behind-the-same-checksum")
+def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum(lab):
+    lab.up(cache_mib=0)
+    server, length = "storage-0", 8 * BLOCK
+    data_file, versions = lab.drive(server) / "data-0", []
+
+    def overwrite():
+        """Returns where the write went, and what was there, if that was an older version."""
+        before = data_file.read_bytes() if versions else b""
+        versions.append(sealed_records(4 * KIB) * (length // (4 * KIB)))
+        write_file(lab.path(0, "file"), versions[-1], 0 if len(versions) > 1 else os.O_CREAT)
+        offset = lab.find_on_drive(server, versions[-1])
+        return offset >= 0 and (old := before[offset : offset + length]) in versions[:-1] and (offset, old)
+
+    offset, old = wait_until(overwrite, "a write reuses the space of an older version")
+    lab.power_cut(server)
+    with open(data_file, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), old, offset)
+        os.fsync(file.fileno())
+    lab.do("start", server)
+    assert lab.becomes_healthy()
+    lab.kill("storage-1", "storage-2")
+    found = attempt(read_file, lab.path(1, "file"))
+    expect(found not in versions[:-1], "a read gives the bytes from before a synced write")

@@ -10,7 +10,17 @@ import threading
 import time
 
 import pytest
-from harness import attempt, eventually, expect, in_thread, known_issue, read_file, summary, wait_until, write_file
+from harness import (
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
 
 
 class SlowLink:
