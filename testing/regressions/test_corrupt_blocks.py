@@ -508,7 +508,7 @@ def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checks
         """Returns where the write went, and what was there, if that was an older version."""
         before = data_file.read_bytes() if versions else b""
         versions.append(sealed_records(4 * KIB) * (length // (4 * KIB)))
-        write_file(lab.path(0, "file"), versions[-1], 0 if len(versions) > 1 else os.O_CREAT)
+        write_file(lab.path(0, "file"), versions[-1], 0)
         offset = lab.find_on_drive(server, versions[-1])
         return offset >= 0 and (old := before[offset : offset + length]) in versions[:-1] and (offset, old)
 
