@@ -12,7 +12,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive that loses a write can serve an old block that has the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
+| [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
+| [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
+| [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 
 ## Partly fixed
 

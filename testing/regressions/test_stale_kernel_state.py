@@ -601,12 +601,7 @@ def test_lookups_of_moved_directories_work_beside_renames_and_when_nesting_is_re
     for name in ("x/a/b", "y", "p/busy", "q"):
         lab.path(1, name).mkdir(parents=True)
 
-    def hold_the_rename_lock():
-        while True:
-            os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
-            os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
-
-    renames = in_process(hold_the_rename_lock)
+    renames = in_process(hold_the_rename_lock, lab)
     for _ in range(50):
         for old, new in [("x/a/b", "y/b/a"), ("y/b/a", "x/a/b")]:
             os.rename(lab.path(1, old), lab.path(1, new).parent)
@@ -616,16 +611,17 @@ def test_lookups_of_moved_directories_work_beside_renames_and_when_nesting_is_re
     assert not renames.has_ended()
 
 
-def test_a_renamed_file_in_a_moved_directory_can_be_opened_beside_renames(lab):
-    def hold_the_rename_lock():
-        while True:
-            os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
-            os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
+def hold_the_rename_lock(lab):
+    while True:
+        os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
+        os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
 
+
+def test_a_renamed_file_in_a_moved_directory_can_be_opened_beside_renames(lab):
     lab.up()
     for name in ("p/busy", "q", "x", "y"):
         lab.path(0, name).mkdir(parents=True)
-    renames = in_process(hold_the_rename_lock)
+    renames = in_process(hold_the_rename_lock, lab)
     for name in range(10):
         lab.path(1, f"x/{name}").mkdir()
         write_file(lab.path(1, f"x/{name}/old"), b"data")
@@ -635,6 +631,60 @@ def test_a_renamed_file_in_a_moved_directory_can_be_opened_beside_renames(lab):
         found = attempt(read_file, lab.path(0, f"y/{name}/new"))
         expect(found == b"data", f"reading the file gives {found!r}")
     assert not renames.has_ended()
+
+
+@known_issue("snapshot-of-a-moved-directory-gives-estale", sometimes=True)
+def test_a_snapshot_of_a_moved_directory_can_be_read_beside_renames(lab):
+    lab.up()
+    for name in ("p/busy", "q", "x", "y"):
+        lab.path(0, name).mkdir(parents=True)
+    renames = in_process(hold_the_rename_lock, lab)
+    for name in range(20):
+        lab.path(1, f"x/{name}").mkdir()
+        write_file(lab.path(1, f"x/{name}/file"), b"data")
+        lab.catena("snapshot", "create", lab.path(1, f"x/{name}"), "first")
+        assert read_file(lab.path(0, f"x/{name}/.snapshots/first/file")) == b"data"
+        os.rename(lab.path(1, f"x/{name}"), lab.path(1, f"y/{name}"))
+        found = attempt(read_file, lab.path(0, f"y/{name}/.snapshots/first/file"))
+        expect(found == b"data", f"reading the snapshot gives {found!r}")
+    assert not renames.has_ended()
+
+
+@known_issue("waiting-rename-holds-up-other-renames", sometimes=True)
+def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab):
+    def move(directory):
+        os.rename(lab.path(0, f"{directory}/a/file"), lab.path(0, f"{directory}/b/file"))
+
+    lab.up("--volumes=2", mounts=1)
+    for directory in ".", "volume-1":
+        lab.path(0, f"{directory}/a").mkdir()
+        lab.path(0, f"{directory}/b").mkdir()
+        write_file(lab.path(0, f"{directory}/a/file"), b"data")
+    # With these names cached, the rename waits for meta only once it has the kernel's lock.
+    for name in "a/file", "b":
+        lab.path(0, f"volume-1/{name}").stat()
+    lab.kill("meta-1")
+    in_thread(move, "volume-1").settle()
+    outcome = attempt(move, ".", seconds=20)
+    expect(outcome is None, f"a rename in the healthy volume gives {outcome!r}")
+
+
+@known_issue("removed-directory-or-fifo-gives-estale", sometimes=True)
+@pytest.mark.parametrize("kind", ["fifo", "directory"])
+def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
+    lab.up()
+    here, there = lab.paths("name")
+    if kind == "fifo":
+        os.mkfifo(here)
+        used = os.open(here, os.O_RDWR)
+        os.unlink(there)
+    else:
+        os.mkdir(here)
+        os.chdir(here)
+        used = ".."
+        os.rmdir(there)
+    fails = eventually(lambda: isinstance(attempt(os.stat, used), OSError), seconds=10)
+    expect(not fails, f"stat gives {attempt(os.stat, used)!r}")
 
 
 @pytest.mark.parametrize("caller", ["visible", "hidden"])
