@@ -1,8 +1,8 @@
 //! The boundary between a replica and whatever drives it.
 
 use catena_types::{
-    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
-    Write,
+    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, TargetId,
+    Version, Write,
 };
 
 use crate::{CopyScope, Envelope};
@@ -47,9 +47,10 @@ pub enum Event {
     Write { ticket: Ticket, chain_version: ChainVersion, write: Write, payload: Payload },
     /// A message from another replica of the chain.
     Peer { envelope: Envelope, payload: Payload },
-    /// An [`Action::Stage`] is durable.
+    /// An [`Action::Stage`] is durable, or an [`Action::CheckOrphan`] has kept the version.
     Staged { chunk: ChunkId },
-    /// An [`Action::Abort`] is durable, or the driver has given up the [`Action::Stage`] of a write that has become an orphan.
+    /// An [`Action::Abort`] is durable, or the driver has given up the [`Action::Stage`] of a write that has become an orphan,
+    /// or an [`Action::CheckOrphan`] has durably dropped the version.
     Aborted { chunk: ChunkId },
     /// An [`Action::Install`] is durable, or found no room and changed nothing.
     Installed { chunk: ChunkId, fitted: bool },
@@ -57,8 +58,8 @@ pub enum Event {
     Tick,
 }
 
-/// Something that the driver must do for the replica. A replica has at most one `Stage`, `Abort` or `Install`
-/// outstanding for each chunk.
+/// Something that the driver must do for the replica. A replica has at most one `Stage`, `Abort`,
+/// `CheckOrphan` or `Install` outstanding for each chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     /// Answer a read with this version, committed or staged. Pin it before the replica's next step.
@@ -76,6 +77,9 @@ pub enum Action {
     Stage { chunk: ChunkId, state: ChunkState, patch: Patch, payload: Payload },
     /// Drop a staged version durably, then report [`Event::Aborted`].
     Abort { chunk: ChunkId, version: Version },
+    /// Drop a damaged orphan if the other drives cannot supply its bad blocks, and one of `heirs` never staged it. Then
+    /// report [`Event::Aborted`], and otherwise [`Event::Staged`].
+    CheckOrphan { chunk: ChunkId, version: Version, heirs: Vec<TargetId> },
     /// Atomically replace every version of the chunk, staged or committed, then report [`Event::Installed`].
     Install { chunk: ChunkId, state: Option<ChunkState>, scope: CopyScope, payload: Payload },
 }

@@ -16,7 +16,8 @@
 //!    so a replica holds one committed version of a chunk, and at most one pending on top of it.
 //! 2. **Prefix.** A member has whatever its successors have. Restarts would break that, so a restarted
 //!    replica returns only as a joiner or as the only member. Hence a pending write can always be rolled
-//!    forward, and is dropped only when it is known to be nowhere downstream.
+//!    forward, and is dropped only when it is known to be nowhere downstream, or is damaged and
+//!    known never to have been acknowledged.
 //! 3. **Committed means durable everywhere,** because the commit has passed every member. A member that
 //!    it has not passed knows that the write is committed nowhere: the chunk is still *clean* there.
 //! 4. **Leases.** A replica answers only under a lease, and the manager removes no member whose lease

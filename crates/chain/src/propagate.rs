@@ -36,6 +36,9 @@ pub(crate) struct Pending {
     /// This replica has passed the commit on, or may have, so the version may be committed further down the chain.
     commit_passed: bool,
     aborting: bool,
+    /// An orphan whose new blocks did not all read back. A commit would replace the other copies' good blocks with lost
+    /// ones, so the only member first finds out whether the write can have been acknowledged.
+    pub is_damaged: bool,
     pub writer: Option<Ticket>,
     pub readers: Vec<WaitingRead>,
 }
@@ -58,6 +61,7 @@ impl Pending {
             commit_arrived: false,
             commit_passed: !Bug::CleanAfterRestart.is_on(),
             aborting: false,
+            is_damaged: false,
             writer: None,
             readers: Vec::new(),
         }
@@ -76,6 +80,11 @@ impl Pending {
     /// An orphan that the disk is not working on.
     pub fn is_idle_orphan(&self) -> bool {
         self.is_orphan() && self.durable && !self.aborting
+    }
+
+    /// Whether an [`Action::CheckOrphan`] is outstanding.
+    pub fn is_being_checked(&self) -> bool {
+        self.is_damaged && !self.durable
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -211,7 +220,7 @@ impl Replica {
 
     pub(crate) fn staged(&mut self, step: &mut Step, chunk: ChunkId) {
         let pending = self.pending.get_mut(&chunk).expect("a write stays pending until it is durable");
-        pending.durable = true;
+        (pending.durable, pending.is_damaged) = (true, false);
         if pending.aborting {
             step.actions.push(Action::Abort { chunk, version: pending.state.version });
         } else {
@@ -284,7 +293,12 @@ impl Replica {
         if pending.is_orphan() {
             // An orphan has no bytes to send on. A joiner gets this replica's list of chunks only after all orphans are
             // resolved, so it will copy this version then.
-            if is_member {
+            let heirs = &self.per_version.dropped_heirs;
+            if is_member && pending.is_damaged && !heirs.is_empty() {
+                pending.durable = false;
+                let (version, heirs) = (pending.state.version, heirs.clone());
+                step.actions.push(Action::CheckOrphan { chunk, version, heirs });
+            } else if is_member {
                 self.commit(step, chunk);
             }
         } else if successor.is_none() {

@@ -76,6 +76,9 @@ pub(crate) struct PerVersion {
     pub unanswered_ticks: u32,
     /// A request is waiting until the manager drops the chain's heirs.
     pub blocked_by_heirs: bool,
+    /// The heirs that this version has dropped at this replica's request. They have every write that was acknowledged
+    /// or read before it.
+    pub dropped_heirs: Vec<TargetId>,
     /// The replica cannot continue at this chain version. It serves nothing, and reports that to the manager.
     pub broken: bool,
 }
@@ -114,6 +117,14 @@ impl Replica {
     /// Replaces the default limits.
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Names the orphans that have a bad block among those that they changed. See [`Action::CheckOrphan`].
+    pub fn with_damaged_orphans(mut self, chunks: impl IntoIterator<Item = ChunkId>) -> Self {
+        for chunk in chunks {
+            self.pending.entry(chunk).and_modify(|orphan| orphan.is_damaged = true);
+        }
+        self
     }
 
     /// Handles one event, and returns the actions that the driver must perform.
@@ -189,8 +200,9 @@ impl Replica {
         if chain.version <= self.chain.version {
             return;
         }
-        self.chain = chain;
-        self.per_version = PerVersion::default();
+        let heirs = std::mem::replace(&mut self.chain, chain).heirs;
+        let dropped_heirs = if self.per_version.blocked_by_heirs { heirs } else { Vec::new() };
+        self.per_version = PerVersion { dropped_heirs, ..PerVersion::default() };
         if !self.is_head() {
             self.redirect_writers(step);
         }

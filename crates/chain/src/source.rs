@@ -2,6 +2,7 @@
 
 use catena_types::{ChunkId, Member, Version};
 
+use crate::propagate::Pending;
 use crate::replica::Step;
 use crate::{Action, CopyScope, Message, Replica};
 
@@ -53,7 +54,8 @@ impl Replica {
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
         let is_blocked = is_live && pending.is_some() && self.is_frozen() && !self.keeps_heirs_during_copy();
         self.per_version.blocked_by_heirs |= is_blocked;
-        if is_blocked || !self.is_fit_source() {
+        let is_being_checked = self.pending.get(&chunk).is_some_and(Pending::is_being_checked);
+        if is_blocked || is_being_checked || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
         let state = step.index.state(chunk);

@@ -370,6 +370,23 @@ impl Drive {
             .collect()
     }
 
+    /// Reads what each staged version has changed, and returns those that have a bad block there. The drive has then lost
+    /// a write, so its [continuity token](Self::continuity_token) changes. Call it before the drive is used.
+    pub fn verify_staged(&mut self) -> Result<Vec<(ChainId, ChunkId, Version)>> {
+        let mut damaged = Vec::new();
+        for (chain, chunk, ChunkState { version, .. }) in self.staged() {
+            let base = self.pin_committed(chain, chunk)?;
+            let staged = self.pin(chain, chunk, version)?;
+            if staged.is_some_and(|staged| !staged.bad_blocks_since(base.as_ref()).is_empty()) {
+                damaged.push((chain, chunk, version));
+            }
+        }
+        if !damaged.is_empty() {
+            self.continuity_token = rand::random();
+        }
+        Ok(damaged)
+    }
+
     /// Committed states in order, tombstones too. Fewer than `limit` means that there are no more.
     pub fn list(
         &self,
@@ -410,9 +427,17 @@ impl Drive {
 
     /// Holds `version` for reading, if it is the committed one or the durably staged one.
     pub fn pin(&self, chain: ChainId, chunk: ChunkId, version: Version) -> Result<Option<Pinned>> {
-        let key = (chain, chunk);
+        self.pin_one((chain, chunk), |entry| entry.records().find(|record| record.state.version == version))
+    }
+
+    /// Holds the committed version for reading.
+    pub fn pin_committed(&self, chain: ChainId, chunk: ChunkId) -> Result<Option<Pinned>> {
+        self.pin_one((chain, chunk), |entry| entry.committed.as_ref())
+    }
+
+    fn pin_one(&self, key: Key, pick: impl FnOnce(&Entry) -> Option<&Arc<Record>>) -> Result<Option<Pinned>> {
         let (mut catalog, entry) = self.engine.entry(key)?;
-        Ok(entry.records().find(|record| record.state.version == version).map(|record| {
+        Ok(pick(&entry).map(|record| {
             catalog.pin(key, record.clone());
             Pinned { engine: self.engine.clone(), key, record: record.clone() }
         }))

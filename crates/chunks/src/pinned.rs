@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{ChunkState, Payload, block_pieces};
+use catena_types::{BLOCK_BYTES, ChunkState, Payload, block_pieces};
 
 use crate::Result;
 use crate::engine::Engine;
@@ -64,6 +64,18 @@ impl Pinned {
     /// Verifies the whole chunk as it is on the device.
     pub fn scrub(&self) -> Result<()> {
         self.read(0..self.length()).map(drop)
+    }
+
+    /// The blocks that this version has changed since `base`, and that are unreadable or corrupt on the device.
+    pub fn bad_blocks_since(&self, base: Option<&Self>) -> Vec<Range<u32>> {
+        let is_changed =
+            |&number: &u32| base.is_none_or(|it| !self.record.has_same_block(number, &it.record));
+        let numbers = (0..self.length().div_ceil(BLOCK_BYTES)).filter(is_changed);
+        let mut blocks = Vec::from_iter(numbers.map(|number| self.record.block(number)));
+        let span = blocks.first().zip(blocks.last()).map(|(first, last)| first.start..last.end);
+        let is_intact = span.is_none_or(|span| self.read(span).is_ok());
+        blocks.retain(|block| !is_intact && self.read(block.clone()).is_err());
+        blocks
     }
 
     /// The same blocks as [`Self::read`], for a client: unverified, and from the cache where possible.

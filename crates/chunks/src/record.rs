@@ -106,14 +106,22 @@ impl Record {
         }
     }
 
+    pub fn block(&self, number: u32) -> Range<u32> {
+        self.widen(number * BLOCK_BYTES..number * BLOCK_BYTES + 1)
+    }
+
+    /// Whether `other`, which is this version or an older one, has the same block.
+    pub fn has_same_block(&self, number: u32, other: &Self) -> bool {
+        let block = self.block(number);
+        !block.is_empty()
+            && other.block(number) == block
+            && other.checksums_in(block.clone()) == self.checksums_in(block.clone())
+            && self.state.is_unchanged_since(other.state.version, &block)
+    }
+
     /// Takes a block's place on the drive from `other`, if that is the same block.
     pub fn share_block(&mut self, number: u32, other: &Self) -> bool {
-        let start = number * BLOCK_BYTES;
-        let block = self.widen(start..start + 1);
-        let is_same = !block.is_empty()
-            && other.widen(start..start + 1) == block
-            && other.checksums_in(block.clone()) == self.checksums_in(block.clone())
-            && self.state.is_unchanged_since(other.state.version, &block);
+        let (block, is_same) = (self.block(number), self.has_same_block(number, other));
         if is_same {
             let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
             self.extents = before.chain(other.extents_in(block)).chain(after).collect();

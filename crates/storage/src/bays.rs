@@ -267,7 +267,7 @@ impl Bays {
             (opened, _) => opened?,
         };
         let label = drive.label();
-        Ok((LoadedDrive::load(drive), label))
+        Ok((LoadedDrive::load(drive)?, label))
     }
 
     /// Refuses a drive that is labelled for another server: the manager would revoke this server's lease for reporting

@@ -20,6 +20,16 @@ impl Planner {
         })
     }
 
+    /// Whether the only member keeps its heirs until another replica is up. Once they are dropped, it commits or drops each
+    /// damaged orphan according to what the drives that are up have of it. The chain waits for that replica in any case.
+    pub(super) fn awaits_copy_of_lost_block(&self, chain: &ChainRecord) -> bool {
+        let replicas = || chain.unreconciled.iter().map(|replica| replica.target);
+        chain.is_suspect
+            && self.has_lost_blocks(chain)
+            && replicas().any(|target| !self.is_usable(target) && self.is_expected(chain, target))
+            && !replicas().any(|target| self.is_usable(target) && self.is_proven(chain, target))
+    }
+
     pub(super) fn other_copies(&self, heartbeat: &Heartbeat) -> Vec<(ChainId, Member)> {
         let lost = BTreeSet::from_iter(heartbeat.targets.iter().flat_map(|report| &report.lost_chains));
         let chains = lost.into_iter().filter_map(|&chain| self.table.get(chain)).map(|entry| &entry.record);
@@ -28,7 +38,7 @@ impl Planner {
 
     fn other_holders(&self, chain: &ChainRecord) -> impl Iterator<Item = Member> {
         let holders = self.fleet.targets.iter().filter(move |(id, target)| {
-            target.report.chain_inventory(chain.id).is_some()
+            (target.report.chain_inventory(chain.id).is_some() || chain.is_unreconciled(**id))
                 && self.fleet.is_up(target)
                 && chain.members.iter().all(|membership| membership.target != **id)
         });

@@ -90,6 +90,7 @@ impl Planner {
             && chain.members == [member]
             && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
             && !self.is_stuck(member.target)
+            && !self.awaits_copy_of_lost_block(chain)
         {
             if chain.heirs.is_empty() {
                 self.release_for_fence(chain);

@@ -156,7 +156,7 @@ impl Target {
     }
 
     fn is_still_lost(&self, (chain, chunk): Key) -> bool {
-        if !self.is_settled_in(chain) {
+        if !self.is_settled_in(chain) || self.damaged_orphans(chain).contains(&chunk) {
             return true;
         }
         let state = match self.check(self.drive.state(chain, chunk)) {

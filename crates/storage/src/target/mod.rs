@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use catena_chain::{Envelope, Event, TICK};
 use catena_chunks::{Class, Drive, Error};
 use catena_types::heartbeat::{Grant, TargetReport, low_space_bytes};
-use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
+use catena_types::{Chain, ChainId, ChunkId, Moment, Payload, TargetId, Version};
 use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
@@ -64,6 +64,8 @@ pub struct Target {
     pub meter: Meter,
     pub damage: RecentDamage,
     pub lost_chunks: LostChunks,
+    /// What [`Drive::verify_staged`] found when the drive was opened.
+    damaged_orphans: Vec<(ChainId, ChunkId, Version)>,
     /// This drive's shares of the server's connection threads.
     pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
@@ -101,19 +103,26 @@ pub struct LoadedDrive {
     positions: Positions,
     space: (u64, u64),
     lost_chunks: LostChunks,
+    damaged_orphans: Vec<(ChainId, ChunkId, Version)>,
 }
 
 impl LoadedDrive {
-    pub fn load(drive: Drive) -> Self {
+    pub fn load(mut drive: Drive) -> Result<Self, Error> {
         let (lineage_guard, lost_chunks) = (LineageGuard::new(&drive), LostChunks::load(&drive));
-        Self { lineage_guard, positions: Positions::load(&drive), space: drive.space(), lost_chunks, drive }
+        let damaged_orphans = drive.verify_staged()?;
+        for &(chain, chunk, version) in &damaged_orphans {
+            tracing::warn!(target = %drive.id(), %chain, %chunk, ?version, "a staged write is corrupt or unreadable");
+            lost_chunks.record(chain, chunk, false);
+        }
+        let (positions, space) = (Positions::load(&drive), drive.space());
+        Ok(Self { drive, lineage_guard, positions, space, lost_chunks, damaged_orphans })
     }
 }
 
 impl Target {
     /// It never waits for the drive.
     pub fn start(
-        LoadedDrive { drive, lineage_guard, positions, space, lost_chunks }: LoadedDrive,
+        LoadedDrive { drive, lineage_guard, positions, space, lost_chunks, damaged_orphans }: LoadedDrive,
         open_sequence: u32,
         peers: Arc<Peers>,
         write_memory_bytes: usize,
@@ -125,6 +134,7 @@ impl Target {
             positions,
             space: space.into(),
             lost_chunks,
+            damaged_orphans,
             drive,
             open_sequence,
             was_granted: AtomicBool::new(false),
@@ -160,6 +170,16 @@ impl Target {
 
     pub fn replicas(&self) -> Vec<Arc<ReplicaHandle>> {
         self.replicas.read().values().cloned().collect()
+    }
+
+    /// The chain's chunks whose orphans were damaged when the drive was opened, and are still staged.
+    pub fn damaged_orphans(&self, chain: ChainId) -> Vec<ChunkId> {
+        let mut damaged = Vec::from_iter(self.damaged_orphans.iter().copied().filter(|it| it.0 == chain));
+        if !damaged.is_empty() {
+            let staged = self.drive.staged();
+            damaged.retain(|&orphan| staged.iter().any(|it| (it.0, it.1, it.2.version) == orphan));
+        }
+        damaged.into_iter().map(|(_, chunk, _)| chunk).collect()
     }
 
     pub fn budget(&self, hop: u8) -> &Budget {

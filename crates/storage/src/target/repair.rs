@@ -4,20 +4,29 @@
 //! Repair works block by block, so a chunk survives damage to every copy unless all copies lose the same block. The
 //! chain protocol is not involved: the version does not change, so readers see no difference. Nor does a repair wait for
 //! the protocol, because a write or a resync may be waiting for the repair.
+//!
+//! An orphan that cannot be repaired is dropped instead, if it was never acknowledged (`check_orphan`).
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use catena_chain::Event;
 use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
-use catena_types::{BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, checksum};
+use catena_types::{
+    BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, TargetId, Version, checksum,
+};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 
 use crate::replica::ReplicaHandle;
 use crate::target::Target;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the check of an orphan waits for a drive that the manager takes to be up, but that gives no answer.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+const CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The first that knows [`Request::ReadStored`].
 const READ_STORED_PROTOCOL_VERSION: u16 = 8;
 
@@ -40,6 +49,29 @@ impl RepairedChunk {
         let is_everywhere = self.is_final && chain.heirs.is_empty() && chain.unreconciled.is_empty();
         if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable }
     }
+}
+
+/// What another drive answered when it was asked for a version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Held {
+    /// That version if it has it, and otherwise its committed one.
+    Version(Version),
+    Nothing,
+    /// It cannot answer now.
+    Refused,
+    /// It runs the previous release, which answers only as a member, and never with a staged version.
+    Unknown,
+}
+
+/// What became of an orphan on another drive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    /// The drive has the version before the orphan, and not the orphan.
+    NeverStaged,
+    /// It has committed the orphan, or a later version.
+    Committed,
+    /// It has only staged the orphan, or cannot say, or lacks the version before it too and so has lost writes.
+    Unclear,
 }
 
 /// A chunk that is being pieced together.
@@ -144,8 +176,8 @@ impl ReplicaHandle {
             let own = pinned.state().version;
             let sent = fetch(Some(own));
             if chain.has_member(holder.target) {
-                all_answered &= sent.is_ok_and(|it| it == Some(own));
-            } else if sent.is_ok_and(|it| it != Some(own)) {
+                all_answered &= sent.is_ok_and(|it| it == Held::Version(own));
+            } else if sent.is_ok_and(|it| it != Held::Version(own)) {
                 // Commits are recorded lazily, so a former member may have its last acknowledged write only as staged.
                 let _ = fetch(None);
             }
@@ -170,7 +202,81 @@ impl ReplicaHandle {
         repaired
     }
 
-    /// `wanted` is as for [`Request::ReadStored`]. Returns the version that the holder sent, or `None` if it refused.
+    /// Performs [`catena_chain::Action::CheckOrphan`]. In doubt it keeps the version, whose bad blocks then give errors:
+    /// dropping a write that was acknowledged would bring old data back.
+    pub fn check_orphan(&self, chunk: ChunkId, version: Version, heirs: &[TargetId]) -> Result<Event, Error> {
+        let Target { id, drive, .. } = &*self.target;
+        let base = drive.pin_committed(self.id, chunk)?;
+        let orphan = drive.pin(self.id, chunk, version)?.ok_or(Error::Invalid("an orphan is not staged"))?;
+        if !self.is_unacknowledged_and_lost(chunk, &orphan, base.as_ref(), heirs) {
+            return Ok(Event::Staged { chunk });
+        }
+        tracing::warn!(target = %id, chain = %self.id, %chunk, ?version, "dropping a damaged write that was never acknowledged");
+        drive.abort(self.id, chunk, version).map(|()| Event::Aborted { chunk })
+    }
+
+    /// Whether the drives that are up cannot supply all that the orphan changed, none has committed it, and one of
+    /// `heirs` never staged it.
+    fn is_unacknowledged_and_lost(
+        &self,
+        chunk: ChunkId,
+        orphan: &Pinned,
+        base: Option<&Pinned>,
+        heirs: &[TargetId],
+    ) -> bool {
+        let bad = orphan.bad_blocks_since(base).into_iter().map(|it| it.start as usize..it.end as usize);
+        let bytes = vec![0; orphan.length() as usize];
+        let mut reassembly = Reassembly { own: orphan, bytes, missing: bad.collect() };
+        let (deadline, mut answers) = (Instant::now() + CHECK_TIMEOUT, BTreeMap::new());
+        loop {
+            let chain = self.chain();
+            let mut holders = self.target.lost_chunks.other_copies(self.id);
+            holders.extend(chain.write_path().filter(|it| it.target != self.target.id));
+            for holder in &holders {
+                if !answers.contains_key(&holder.target)
+                    && let Some(fate) = self.ask_about_orphan(&chain, *holder, chunk, base, &mut reassembly)
+                {
+                    answers.insert(holder.target, fate);
+                }
+            }
+            if holders.iter().all(|it| answers.contains_key(&it.target)) || Instant::now() >= deadline {
+                return reassembly.gap().is_some()
+                    && heirs.iter().any(|heir| answers.get(heir) == Some(&Fate::NeverStaged))
+                    && answers.values().all(|&fate| fate != Fate::Committed);
+            }
+            std::thread::sleep(CHECK_RETRY_INTERVAL);
+        }
+    }
+
+    /// Also takes the blocks that the holder has of it. Returns `None` if the holder should be asked again.
+    fn ask_about_orphan(
+        &self,
+        chain: &Chain,
+        holder: Member,
+        chunk: ChunkId,
+        base: Option<&Pinned>,
+        orphan: &mut Reassembly<'_>,
+    ) -> Option<Fate> {
+        let (version, base) = (orphan.own.state().version, base.map(Pinned::state));
+        let mut fetch = |wanted| {
+            let held = self.fetch_missing(chain, holder, chunk, wanted, orphan);
+            held.ok().filter(|&held| held != Held::Refused)
+        };
+        let held = fetch(Some(version))?;
+        let has_base = match (held, base.filter(|base| !base.deleted)) {
+            (Held::Version(theirs), _) if theirs >= version => {
+                let is_only_staged = theirs == version && fetch(None)? == held;
+                return Some(if is_only_staged { Fate::Unclear } else { Fate::Committed });
+            }
+            (Held::Version(_), Some(base)) => fetch(Some(base.version))? == Held::Version(base.version),
+            // Each drive purges a tombstone in its own time.
+            (Held::Version(_) | Held::Nothing, None) => true,
+            _ => false,
+        };
+        Some(if has_base { Fate::NeverStaged } else { Fate::Unclear })
+    }
+
+    /// `wanted` is as for [`Request::ReadStored`].
     fn fetch_missing(
         &self,
         chain: &Chain,
@@ -178,14 +284,15 @@ impl ReplicaHandle {
         chunk: ChunkId,
         wanted: Option<Version>,
         reassembly: &mut Reassembly<'_>,
-    ) -> io::Result<Option<Version>> {
-        let Some(gap) = reassembly.gap() else { return Ok(wanted) };
+    ) -> io::Result<Held> {
+        let Some(gap) = reassembly.gap() else { return Ok(wanted.map_or(Held::Nothing, Held::Version)) };
         let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(holder.address, Instant::now() + FETCH_TIMEOUT)?;
         let route = Route { chain: chain.id, version: chain.version, target: holder.target };
         let read = Read { route, chunk, offset, length, cached_version: None, verify: false, is_hot: false };
-        lane.send(&if lane.peer().protocol_version >= READ_STORED_PROTOCOL_VERSION {
+        let reads_stored = lane.peer().protocol_version >= READ_STORED_PROTOCOL_VERSION;
+        lane.send(&if reads_stored {
             Request::ReadStored(Read { cached_version: wanted, ..read })
         } else {
             Request::Read(read)
@@ -196,7 +303,9 @@ impl ReplicaHandle {
             {
                 data
             }
-            Response::Refused(_) => return Ok(None),
+            Response::Refused(_) if !reads_stored => return Ok(Held::Unknown),
+            Response::Refused(Refusal::Absent) => return Ok(Held::Nothing),
+            Response::Refused(_) => return Ok(Held::Refused),
             _ => return Err(io::Error::other("the drive's answer does not fit the request")),
         };
         let mut buffer = Buffer::new(data.length as usize);
@@ -206,7 +315,11 @@ impl ReplicaHandle {
         if wanted.is_some() || reassembly.own.state().overwrites.iter().any(|it| it.base == data.version) {
             reassembly.fill(&data, &buffer);
         }
-        Ok(Some(data.version))
+        Ok(if reads_stored || wanted == Some(data.version) {
+            Held::Version(data.version)
+        } else {
+            Held::Unknown
+        })
     }
 }
 
@@ -215,12 +328,16 @@ impl Target {
     pub fn read_stored(&self, read: &Read) -> Result<(Data, Vec<u8>), Refusal> {
         let (chain, chunk) = (read.route.chain, read.chunk);
         let pin = |version: Option<Version>| self.check(self.drive.pin(chain, chunk, version?))?;
-        let committed = || pin(self.check(self.drive.state(chain, chunk))?.map(|state| state.version));
+        let committed = || self.check(self.drive.pin_committed(chain, chunk))?;
         let staged = || self.drive.staged().into_iter().find(|it| (it.0, it.1) == (chain, chunk));
         let pinned = match read.cached_version {
             None => pin(staged().map(|(.., state)| state.version)),
             wanted => pin(wanted).or_else(committed),
         };
+        // A lookup that fails must not pass for proof that the drive lacks the version.
+        if self.has_failed() {
+            return Err(Refusal::Unavailable);
+        }
         let pinned = pinned.ok_or(Refusal::Absent)?;
         let (offset, length) = read.span(pinned.length());
         let checksums = pinned.checksums().into_iter().skip((offset / BLOCK_BYTES) as usize);

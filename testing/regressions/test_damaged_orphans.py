@@ -1,0 +1,130 @@
+"""An outage leaves a write staged, and some drives' copies of that write are corrupt or unreadable."""
+
+import os
+import signal
+
+import pytest
+from harness import (
+    KIB,
+    MIB,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+
+OFFSET, LENGTH = 100 * KIB, 40 * KIB
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
+class Overwrite:
+    """Changes parts of two blocks of a synced file. Only the first `reach` members stage it."""
+
+    def __init__(self, lab, reach):
+        self.lab, self.old, self.patch = lab, os.urandom(MIB), os.urandom(LENGTH)
+        self.new = self.old[:OFFSET] + self.patch + self.old[OFFSET + LENGTH :]
+        self.checksum = crc32c(self.new[96 * KIB : 128 * KIB])
+        lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
+        write_file(lab.path(0, "file"), self.old)
+        self.members = lab.members("file")
+        descriptor = os.open(lab.path(0, "file"), os.O_RDWR)
+        os.pwrite(descriptor, self.patch, OFFSET)
+        lab.signal(signal.SIGSTOP, *self.members[reach:])
+        self.sync = in_thread(os.fsync, descriptor)
+        wait_until(lambda: all(map(self.is_staged_on, self.members[:reach])), "the write is staged")
+
+    def is_staged_on(self, server):
+        """The log's record of the write has the checksums of its blocks."""
+        return self.checksum in (self.lab.drive(server) / "log-mirror").read_bytes()
+
+    def corrupt(self, server, block=0):
+        self.lab.flip_bit(server, self.patch[block * 32 * KIB :][:64])
+
+    def read(self, *span):
+        return attempt(read_file, self.lab.path(1, "file"), *span, seconds=60)
+
+    def expect_success(self):
+        outcome = self.sync.outcome(60)
+        expect(outcome is None, f"fsync gives {outcome!r}")
+        self.expect_contents(self.new)
+
+    def expect_contents(self, data):
+        expect(self.lab.becomes_healthy(), "the chain stays short of copies")
+        found = self.read()
+        expect(found == data, f"the file reads as {'old data' if found == self.old else summary(found)}")
+
+
+@pytest.mark.parametrize(
+    ("outage", "fault"), [("kill", "corrupt"), ("power_cut", "corrupt"), ("kill", "unreadable")]
+)
+def test_one_drives_bad_copy_of_an_unfinished_write_replaces_no_good_bytes(lab, outage, fault):
+    write = Overwrite(lab, reach=1)
+    head, *others = write.members
+    getattr(lab, outage)(*write.members)
+    if fault == "corrupt":
+        write.corrupt(head)
+    else:
+        offset = lab.find_on_drive(head, write.patch[:64])
+        lab.do("drive-fault", head, "unreadable", "--offset", offset, "--length", 4 * KIB)
+    lab.each("start", head)
+    # A read must not make the head commit the write while it is alone.
+    in_thread(write.read).settle()
+    lab.each("start", *others)
+    write.expect_success()
+
+
+def test_two_drives_bad_copies_of_an_unfinished_write_wait_for_the_third_drive(lab):
+    write = Overwrite(lab, reach=2)
+    head, middle, tail = write.members
+    lab.power_cut(*write.members)
+    for server in (head, middle):
+        write.corrupt(server)
+        lab.each("start", server)
+    eventually(lambda: len(lab.members("file")) == 1, 10)
+    eventually(lambda: len(lab.members("file")) == 2, 3)
+    lab.each("start", tail)
+    write.expect_success()
+
+
+def test_a_staged_write_that_two_bad_copies_make_whole_is_kept(lab):
+    """It may have been acknowledged, if the tail has lost it."""
+    write = Overwrite(lab, reach=2)
+    head, middle, tail = write.members
+    lab.power_cut(*write.members)
+    lab.kill("mount-0")
+    write.corrupt(head, block=0)
+    write.corrupt(middle, block=1)
+    lab.each("start", head, tail, middle)
+    write.expect_contents(write.new)
+
+
+def test_a_lone_survivors_bad_copy_of_a_staged_write_gives_an_error_and_not_old_data(lab):
+    write = Overwrite(lab, reach=1)
+    head, *others = write.members
+    lab.power_cut(*write.members)
+    lab.kill("mount-0")
+    write.corrupt(head)
+    lab.each("wipe", *others)
+    lab.each("start", *write.members)
+
+    def trust():
+        lab.admin("trust", "--drives-are-current", check=False)
+        return lab.becomes_healthy(2)
+
+    expect(eventually(trust, 60), "the chain stays short of copies")
+    found = write.read(OFFSET, 4 * KIB)
+    expect(isinstance(found, OSError), f"the bad block reads as {summary(found)}")
+    found = write.read(128 * KIB, 32 * KIB)
+    expect(found == write.new[128 * KIB : 160 * KIB], f"the good block reads as {summary(found)}")
