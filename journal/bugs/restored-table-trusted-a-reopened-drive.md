@@ -12,7 +12,7 @@ The restore also forgot that an heir's continuity token had changed, so that hei
 
 **Fix.** Each drive reports whether it has had a grant since it was opened. If not, it is recorded with the backup's token and commit sequence,
 and the manager admits it as a restart. The previous release does not say, so its drive stays a member only if the backup records the same opening.
-An heir counts as proven only if it has the backup's token.
+An heir counts as proven only if it has the backup's token, and the backup does not already show it as unproven. The first fix lacked that second condition.
 
 **Cost.** A new field in the heartbeat. On a server of the previous release, a drive that was opened after the backup joins its chains again after a restore.
 

@@ -45,7 +45,7 @@ pub struct TableRebuild {
 impl TableRebuild {
     /// Starts from the records of a backup.
     pub fn new(backup: impl IntoIterator<Item = Record>) -> Self {
-        let mut rebuild = Self::default();
+        let (mut rebuild, mut holders) = (Self::default(), Vec::new());
         for record in backup {
             match record {
                 Record::LineageId(lineage_id) => rebuild.lineage_id = lineage_id,
@@ -54,12 +54,26 @@ impl TableRebuild {
                 Record::Chain(chain) => {
                     rebuild.era = rebuild.era.max(Era::of_revision(chain.revision));
                     rebuild.learn(&chain.chain());
+                    holders.extend(chain.members.into_iter().chain(chain.heirs));
                 }
                 Record::Volume(..) => rebuild.volumes.push(record),
                 Record::FormatLevel(level) => rebuild.format_level = level,
             }
         }
+        rebuild.discard_tokens_of_unproven(&holders);
         rebuild
+    }
+
+    /// The backup's token shows that a drive has lost nothing since the backup. That proves nothing about a holder that may
+    /// have lost writes before it, so such a drive gets a token that it will not report.
+    fn discard_tokens_of_unproven(&mut self, holders: &[Membership]) {
+        let is_unproven = |holder: &&Membership| {
+            let target = self.targets.get(&holder.target);
+            target.is_some_and(|it| holder.drive_incarnation < it.unproven_in.max(it.trusted_from))
+        };
+        for id in BTreeSet::from_iter(holders.iter().filter(is_unproven).map(|holder| holder.target)) {
+            self.targets.entry(id).and_modify(|it| it.continuity_token = !it.continuity_token);
+        }
     }
 
     /// Takes in a heartbeat that lists its drives' chains. Returns whether it is the first such heartbeat

@@ -527,21 +527,34 @@ fn a_drive_that_was_reopened_while_the_table_was_lost_proves_nothing() {
 
 #[test]
 fn a_restore_does_not_forget_that_an_heir_has_rebooted() {
-    let (mut cluster, [head, middle, tail]) = with_members(3);
-    let backup = cluster.back_up();
-    cluster.copy_time = seconds(1000);
-    cluster.set([middle, tail], State::Killed);
-    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
-    reboot(&mut cluster, middle);
-    cluster.until(seconds(10), |cluster| cluster.holds_lease(middle));
-    let rebuild = cluster.rebuild(backup);
-    cluster.set([head], State::Killed);
-    cluster.manager_paused = true;
-    cluster.run(seconds(3));
-    cluster.manager_paused = false;
-    cluster.restore(rebuild);
-    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [middle]);
-    assert_waits(&mut cluster);
+    // The heir is running, has restarted, or is down during the restore.
+    for (is_backup_older, heir) in [true, false].into_iter().flat_map(|it| (0..3).map(move |heir| (it, heir)))
+    {
+        let (mut cluster, [head, middle, tail]) = with_members(3);
+        let older = cluster.back_up();
+        cluster.copy_time = seconds(1000);
+        cluster.set([middle, tail], State::Killed);
+        cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
+        reboot(&mut cluster, middle);
+        cluster.until(seconds(10), |cluster| cluster.holds_lease(middle));
+        let backup = if is_backup_older { older } else { cluster.back_up() };
+        match heir {
+            1 => cluster.restart(middle),
+            2 => cluster.set([middle], State::Killed),
+            _ => {}
+        }
+        let rebuild = cluster.rebuild(backup);
+        cluster.set([head], State::Killed);
+        cluster.manager_paused = true;
+        cluster.run(seconds(3));
+        cluster.manager_paused = false;
+        cluster.restore(rebuild);
+        if heir == 2 {
+            cluster.restart(middle);
+        }
+        cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [middle]);
+        assert_waits(&mut cluster);
+    }
 }
 
 #[test]
