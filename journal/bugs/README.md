@@ -278,6 +278,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
 | [A read waited behind a dead chain that it did not need](read-waits-behind-a-dead-chain.md) | hang or crash |
 | [Many readers of a long log could depose each meta leader in turn](readers-of-a-long-log-deposed-meta.md) | hang or crash |
+| [A snapshot's barrier let readers starve a write](readers-overtook-a-write-at-a-barrier.md) | hang or crash |
 | [A refused `drive remove` has removed the drive](refused-drive-remove-removes-the-drive.md) | hang or crash |
 | [Relayed writes stopped for good when a chain's head changed](relay-with-old-chain-table.md) | hang or crash |
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |

@@ -76,6 +76,7 @@ impl Volume {
                             arrived,
                             is_scheduled: false,
                             has_dropped_pages: false,
+                            blocked: None,
                         },
                         Some(calls),
                     );
@@ -113,8 +114,9 @@ impl Volume {
     }
 
     /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
-    pub(super) fn attempt(&mut self, waiter: Waiter, calls: Option<usize>) {
+    pub(super) fn attempt(&mut self, mut waiter: Waiter, calls: Option<usize>) {
         self.contention.begin_attempt();
+        self.waiters.last_blocked = None;
         match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
@@ -123,6 +125,11 @@ impl Volume {
             }
             Err(AttemptError::Wait(inode)) => {
                 self.contention.withhold_needs(waiter.since, self.now.moment);
+                // A barrier stops the call before it blocks the file again, and would let readers overtake it.
+                if waiter.blocked == Some(inode) && self.is_behind_barrier(inode) {
+                    self.waiters.block(inode);
+                }
+                waiter.blocked = self.waiters.last_blocked;
                 self.waiters.park(inode, waiter);
                 // An expired writer keeps its records only until somebody waits for them.
                 if self.backlogs.is_pending(inode) {

@@ -27,6 +27,8 @@ pub struct Waiter {
     pub is_scheduled: bool,
     /// For a call that waits to write back stores: see [`Operation::CheckReadersWait`].
     pub has_dropped_pages: bool,
+    /// The file that the call [blocked](Waiters::block) in its last attempt.
+    pub blocked: Option<InodeId>,
 }
 
 impl Waiter {
@@ -85,6 +87,8 @@ pub struct Waiters {
     /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or
     /// they could starve it.
     blocked: BTreeSet<InodeId>,
+    /// The file that the present attempt has blocked last.
+    pub last_blocked: Option<InodeId>,
     /// How many calls for stores have been unparked, and have yet to be attempted again.
     unparked_for_stores: usize,
 }
@@ -183,6 +187,7 @@ impl Waiters {
     /// park.
     pub fn block(&mut self, inode: InodeId) -> AttemptError {
         self.blocked.insert(inode);
+        self.last_blocked = Some(inode);
         AttemptError::Wait(inode)
     }
 

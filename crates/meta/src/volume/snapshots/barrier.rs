@@ -3,7 +3,8 @@
 //! A barrier has two stages. First it walks the tree to find the members, a step at each attempt so that the volume goes
 //! on serving. Calls that would change the tree's entries wait from then on, which keeps the result exact. Then it
 //! recalls the leases on the members that are being written, and repairs them. Calls that would start to write a member
-//! wait from then on, so they cannot starve the snapshot. Nothing outside the tree waits.
+//! wait from then on, so they cannot starve the snapshot. Nothing outside the tree waits. A call that had blocked a member
+//! keeps it blocked, so the readers behind that call wait too.
 //!
 //! This is the one case in which a waiting call holds something. It cannot deadlock, because no client needs a new
 //! lease or entry in order to answer a recall. A barrier is not stored: after a failover, the retried call begins again.
@@ -157,11 +158,16 @@ impl Volume {
         let Some(barrier) = &self.barriers.current else { return Ok(()) };
         let is_linked = |parent| self.tree.inode(parent).is_ok_and(|parent| parent.record.links > 0);
         let is_within = |parent| is_linked(parent) && self.tree.is_within(parent, barrier.root);
-        let is_held_up = match *operation {
-            Operation::SetAttributes { inode, changes } => changes.size.is_some() && barrier.covers(inode),
-            _ => changed_entries(operation).any(|(parent, _)| is_within(parent)),
-        };
-        if is_held_up { Err(self.wait_for_time()) } else { Ok(()) }
+        match *operation {
+            // It keeps its place among the file's calls.
+            Operation::SetAttributes { inode, changes }
+                if changes.size.is_some() && barrier.covers(inode) =>
+            {
+                Err(AttemptError::Wait(inode))
+            }
+            _ if changed_entries(operation).any(|(parent, _)| is_within(parent)) => Err(self.wait_for_time()),
+            _ => Ok(()),
+        }
     }
 
     /// Whether new write leases and appends on the file must wait for a snapshot.

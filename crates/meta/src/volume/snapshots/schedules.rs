@@ -132,6 +132,7 @@ impl Volume {
             arrived,
             is_scheduled: true,
             has_dropped_pages: false,
+            blocked: None,
         };
         self.attempt(waiter, None);
     }

@@ -107,6 +107,29 @@ fn a_snapshot_waits_for_buffered_writes_and_holds_up_only_its_own_tree() {
 }
 
 #[test]
+fn a_barrier_lets_no_reader_overtake_a_change_that_has_recalled_the_files_leases() {
+    let append = |inode| Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None };
+    let changes: [fn(InodeId) -> Operation; 3] = [|it| acquire(it, Want::Own), |it| truncate(it, 5), append];
+    for change in changes {
+        let mut rig = Rig::with_snapshots();
+        let (file, owned) = (rig.make(ROOT, "file", Kind::File), rig.make_owned(B, "buffered"));
+        rig.info(B, acquire(file, Want::Read));
+        rig.peer(B).behaviour = Behaviour::Manual;
+        let (change, read) = (rig.send(A, change(file)), rig.send(C, acquire(file, Want::Read)));
+        let recalls = rig.notices(B);
+        let snapshot = rig.send(A, create_snapshot(ROOT, "s"));
+        assert_eq!(rig.wait(read, 4 * TICK), None);
+        recalls.into_iter().for_each(|recall| rig.answer_notice(B, recall));
+        assert_eq!(rig.wait(read, 4 * TICK), None);
+
+        rig.peer(C).behaviour = Behaviour::Manual;
+        rig.call(B, commit(&owned, 7, AfterCommit::Release)).unwrap();
+        assert_eq!(rig.answer(snapshot), Some(Ok(Reply::Done)));
+        rig.wait(change, 2 * TICK).unwrap().unwrap();
+    }
+}
+
+#[test]
 fn a_snapshot_holds_appends_that_have_returned() {
     let mut rig = Rig::with_snapshots();
     let inode = rig.make(ROOT, "log", Kind::File);
