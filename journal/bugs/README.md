@@ -288,6 +288,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Rolling a mount back hung its host, and the writers of the files that it was reading](rolled-back-mount-hung-on-a-size-notice.md) | hang |
 | [The scrubber took a zeroed index sector for unwritten](scrubber-takes-a-zeroed-index-sector-for-unwritten.md) | hang or crash |
 | [A search for the files on lost chains stalled meta](search-for-lost-files-stalled-meta.md) | hang or crash |
+| [`sendfile` of a file's last page could give `EINTR` for ever](sendfile-of-the-last-page-never-ended.md) | hang or crash |
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |

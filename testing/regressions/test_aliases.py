@@ -94,3 +94,20 @@ def test_a_file_can_be_extended_through_two_nodes_at_once(lab):
         call.result()
     found = read_file(there)[::PAGE]
     expect(found == b"s" * 100, f"the pages begin with {found}")
+
+
+def test_sendfile_of_the_last_page_ends_whichever_other_nodes_have_pages(lab):
+    lab.up()
+    there, files = lab.path(1, "0"), []
+    write_file(there, b"a" * 2 * OLD_SIZE)
+    # The mount once confused nodes whose IDs differ by 251. All but the first get consecutive IDs.
+    for name in range(1, 254):
+        there = there.rename(lab.path(1, str(name)))
+        files.append(os.open(lab.path(0, there.name), os.O_RDONLY))
+    os.truncate(there, OLD_SIZE)
+    sink = os.memfd_create("sent")
+    for file in files[1], files[-1]:
+        os.fstat(file)
+        # Python repeats the call after EINTR.
+        sent = attempt(os.sendfile, sink, file, OLD_SIZE - 1, PAGE)
+        expect(sent == 1, f"sendfile of the last byte gives {sent}")

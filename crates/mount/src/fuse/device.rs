@@ -16,6 +16,7 @@ use super::abi::capability::*;
 use super::abi::{
     self, InitIn, InitOut, InvalEntryOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode,
 };
+use super::drops::Drops;
 use super::slots::Slot;
 use super::{Request, reply_memory};
 
@@ -33,7 +34,6 @@ const UNNEGOTIATED_PAGES: usize = 32;
 const MAX_BACKGROUND_REQUESTS: u16 = 1536;
 /// Beyond this many, the kernel reads ahead only where a thread is waiting.
 const CONGESTION_THRESHOLD: u16 = 256;
-const DROP_COUNTERS: usize = 251;
 
 /// `FUSE_ATOMIC_O_TRUNC` is left out on purpose. Without it, the kernel follows an `OPEN` with a truncate, under its inode
 /// lock. With it, the kernel zeroes its size some time after the reply, and so can undo a later write's.
@@ -68,8 +68,7 @@ fn wanted_capabilities() -> u64 {
 pub struct Device {
     descriptor: OwnedFd,
     negotiated: Negotiated,
-    /// How many drops have begun and ended, for the nodes with each remainder.
-    drops: [[AtomicU64; 2]; DROP_COUNTERS],
+    drops: Drops,
     /// The notifications in progress that can wait in the kernel for a request.
     notifying: AtomicU64,
 }
@@ -131,8 +130,7 @@ impl Device {
 
     /// A device that another process has negotiated.
     pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
-        let drops = std::array::from_fn(|_| Default::default());
-        Self { descriptor, negotiated, drops, notifying: AtomicU64::new(0) }
+        Self { descriptor, negotiated, drops: Drops::default(), notifying: AtomicU64::new(0) }
     }
 
     pub fn negotiated(&self) -> Negotiated {
@@ -232,11 +230,9 @@ impl Device {
     }
 
     fn invalidate(&self, message: InvalInodeOut) {
-        let [begun, ended] = &self.drops[message.node as usize % DROP_COUNTERS];
-        begun.fetch_add(1, SeqCst);
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
-        let _ = self.notify(|| self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes()));
-        ended.fetch_add(1, SeqCst);
+        let send = || _ = self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes());
+        self.drops.run(message.node, || self.notify(send));
     }
 
     fn notify<T>(&self, send: impl FnOnce() -> T) -> T {
@@ -253,14 +249,13 @@ impl Device {
 
     /// For a reply that has the same effect on the replies in flight.
     pub fn count_as_drop(&self, node: u64) {
-        self.drops[node as usize % DROP_COUNTERS].iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
+        self.drops.run(node, || ());
     }
 
     /// Returns a test of whether the node's pages or attributes may have been dropped since now, or are being dropped.
     pub fn watch_drops(&self, node: u64) -> impl Fn() -> bool {
-        let [begun, ended] = &self.drops[node as usize % DROP_COUNTERS];
-        let ended = ended.load(SeqCst);
-        move || begun.load(SeqCst) > ended
+        let watch = self.drops.watch(node);
+        move || watch.has_dropped()
     }
 
     /// Waits until the kernel's lock on the directory `parent` has been free, and returns whether that is certain. The

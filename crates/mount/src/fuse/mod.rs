@@ -6,6 +6,7 @@ pub mod caller;
 pub mod caller_memory;
 mod deadline;
 mod device;
+mod drops;
 pub mod file_leases;
 mod inspections;
 mod mapped_nodes;
