@@ -9,6 +9,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
+| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that loses a write can serve an old block that has the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
@@ -163,7 +164,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
-| [After a chain resumed from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |

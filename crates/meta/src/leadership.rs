@@ -292,7 +292,6 @@ impl Handler<Meta> for Leadership {
             Request::SetQuota(_)
                 | Request::Backup { .. }
                 | Request::KeepForBackup { .. }
-                | Request::RecordShortChunks { .. }
                 | Request::FinishRestore
                 | Request::Layout(_)
         );

@@ -75,14 +75,6 @@ impl LaneHandler for Server {
                 lane.set_deadline(Instant::now() + MAX_WAIT);
                 lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
             }
-            Request::InspectStored { route, after } if role == Role::Admin => {
-                let page = self.target(route.target).ok_or(Refusal::Unavailable).and_then(|target| {
-                    let _admitted = self.admit_reader(&target, &lane.peer())?;
-                    target.inspect_stored(route.chain, after).ok_or(Refusal::Unavailable)
-                });
-                lane.set_deadline(Instant::now() + MAX_WAIT);
-                lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
-            }
             Request::AddDrive(directory) if role == Role::Admin => {
                 answer_operator(lane, self.bays.add(directory.as_ref()).map(Some))
             }
@@ -94,7 +86,6 @@ impl LaneHandler for Server {
             | Request::RecordPosition { .. }
             | Request::Positions(_)
             | Request::Inspect { .. }
-            | Request::InspectStored { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => self.refuse(lane, Refusal::Forbidden),
             Request::Peer | Request::Probe { .. } => self.refuse_and_close(lane, Refusal::Forbidden),

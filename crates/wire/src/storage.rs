@@ -91,14 +91,6 @@ pub enum Request {
     },
     /// From servers only. Asks what the drives have recorded for this volume. Answered with `Positions`.
     Positions(u16),
-    /// From admins only. Like `Inspect`, but for any drive, whatever its part in the chain, and without digests. A chunk
-    /// with a staged version gets the shorter of its two lengths.
-    InspectStored {
-        /// Its version is ignored.
-        route: Route,
-        /// Only chunks with a higher identifier are returned. `None` starts at the first.
-        after: Option<ChunkId>,
-    },
 }
 
 /// A request for a range of one chunk.
@@ -227,7 +219,7 @@ impl Request {
             Self::Read(Read { route, .. }) | Self::Write { route, .. } | Self::List { route, .. } => {
                 Some(*route)
             }
-            Self::Inspect { route, .. } | Self::InspectStored { route, .. } => Some(*route),
+            Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessOverloaded { read, .. } | Self::ReadStored(read) => Some(read.route),
             Self::Ack | Self::RecordPosition { .. } | Self::Positions(_) => None,
             Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,

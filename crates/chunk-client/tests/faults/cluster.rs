@@ -201,7 +201,6 @@ impl LaneHandler for Node {
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
-            | Request::InspectStored { .. }
             | Request::RecordPosition { .. }
             | Request::Inspect { .. }
             | Request::AddDrive(_)

@@ -43,12 +43,10 @@ impl FrozenChunks {
         Self { below: info.frozen_below, origins: info.origins.clone(), lost: info.lost.clone() }
     }
 
-    /// Fails if a restore or `catena trust` found any of these bytes lost. Their chunk would give zeros for them.
+    /// Fails if a restore found any of these bytes lost. Their chunk would give zeros for them.
     pub fn check_not_lost(&self, bytes: &Range<u64>) -> Result<()> {
         if self.lost.iter().any(|&(start, end)| start.max(bytes.start) < end.min(bytes.end)) {
-            return Err(Error::io(
-                "these bytes were lost before the volume was restored, or their chain resumed from an older copy",
-            ));
+            return Err(Error::io("these bytes were lost before the volume was restored from a backup"));
         }
         Ok(())
     }

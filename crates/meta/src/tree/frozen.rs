@@ -69,8 +69,7 @@ impl Tree {
         self.snapshots.holding(inode, ..).next().is_some() || origins.chain([inode]).any(is_shared)
     }
 
-    /// The inodes that may name chunks that `origin` created, live or in snapshots.
-    pub fn users_of(&self, origin: InodeId) -> impl Iterator<Item = InodeId> {
+    fn users_of(&self, origin: InodeId) -> impl Iterator<Item = InodeId> {
         let restored = self.frozen.restored_from.range((origin, InodeId(0))..=(origin, InodeId(u64::MAX)));
         std::iter::once(origin).chain(restored.map(|&(_, file)| file))
     }

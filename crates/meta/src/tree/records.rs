@@ -37,7 +37,7 @@ pub enum Detail {
     /// and writers from before the restore have not been fenced. Also a file whose lost writer was fenced on one copy,
     /// or whose tail could not be trimmed because a block is lost.
     Restored,
-    /// A file with chunks that a restore or `catena trust` found short. Reading or writing the `lost` bytes is an error, until a
+    /// A file with chunks that a restore found shortened. Reading or writing the `lost` bytes is an error, until a
     /// truncation removes them. Needs `Feature::LostRanges`.
     Damaged { lost: Vec<Range<u64>>, is_restored: bool },
 }

@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
-//! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `losses`, `jobs` | `RangeRecalls`, `Jobs` |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
@@ -45,7 +45,6 @@ mod jobs;
 mod journal;
 mod leases;
 mod locks;
-mod losses;
 mod namespace;
 mod preallocations;
 mod proposals;
@@ -306,10 +305,6 @@ impl Volume {
             Request::KeepForBackup { is_complete } => {
                 self.keep_for_backup(is_complete);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
-            }
-            Request::RecordShortChunks { chunks, is_last_attempt } => {
-                let response = self.record_short_chunks(&chunks, is_last_attempt);
-                self.reply_when_durable(ticket, response);
             }
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }

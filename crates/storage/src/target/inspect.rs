@@ -1,13 +1,10 @@
 //! Describes this drive's copies, so that they can be compared with the other members'.
 
-use std::collections::BTreeMap;
-
 use catena_chunks::{Error, Pinned};
-use catena_types::{ChainId, ChunkId, ChunkState, Refusal, checksum};
+use catena_types::{ChunkId, ChunkState, Refusal, checksum};
 use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
 use crate::replica::ReplicaHandle;
-use crate::target::Target;
 
 const PAGE_CHUNKS: usize = 1024;
 /// Few enough for a busy drive to read them well before the request times out.
@@ -43,23 +40,5 @@ impl ReplicaHandle {
             _ => return Err(Refusal::Unavailable),
         };
         Ok(ChunkCopy { condition, ..copy })
-    }
-}
-
-impl Target {
-    /// The answer to `Request::InspectStored`. `None` if the drive has failed.
-    pub fn inspect_stored(&self, chain: ChainId, after: Option<ChunkId>) -> Option<Inspection> {
-        let committed = self.check(self.drive.list(chain, after, PAGE_CHUNKS))?;
-        let continue_after = committed.last().map(|(chunk, _)| *chunk);
-        let is_in_page = |chunk| Some(chunk) > after && continue_after.is_none_or(|last| chunk <= last);
-        let staged = self.drive.staged().into_iter().filter(|it| it.0 == chain && is_in_page(it.1));
-        let states = committed.into_iter().chain(staged.map(|(_, chunk, state)| (chunk, state)));
-        let mut copies = BTreeMap::new();
-        for (chunk, ChunkState { version, length, .. }) in states.filter(|(_, state)| !state.deleted) {
-            let first = ChunkCopy { chunk, version, length, digest: 0, condition: CopyCondition::Intact };
-            let copy = copies.entry(chunk).or_insert(first);
-            copy.length = copy.length.min(length);
-        }
-        Some(Inspection { copies: copies.into_values().collect(), continue_after })
     }
 }

@@ -211,15 +211,6 @@ pub enum Request {
         /// The backup has been saved, so the chunks of an older one may go.
         is_complete: bool,
     },
-    /// Gives the lengths that these chunks will have once their chains resume from older copies. The bytes that files
-    /// have beyond those are recorded as lost. Admins only. Answered by `Done`, or by [`Error::Busy`] if that has been
-    /// done but hosts still hold leases on the files.
-    RecordShortChunks {
-        /// Each with its length in bytes.
-        chunks: Vec<(ChunkId, u32)>,
-        /// The chains resume after this, so the unsynced writes of a host that has not given up its lease count as dropped.
-        is_last_attempt: bool,
-    },
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy

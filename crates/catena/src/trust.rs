@@ -1,11 +1,9 @@
 //! `catena trust`: lets chains serve from the copies that are up, at the risk of losing the writes that only other
 //! drives have.
 
-mod short_chunks;
-
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use catena_wire::manager::{Admin, Status, UnavailableChain, UnprovenChain};
 use serde_json::json;
 
@@ -30,12 +28,6 @@ pub struct Options {
     // Give it only if no better copy will return. See journal/bugs/chain-lost-with-its-last-member.md.
     #[arg(long)]
     accept_data_loss: bool,
-    /// With --accept-data-loss, do not tell the meta servers which bytes are lost. Lost appends then read as zeros
-    // Brings a chain back while no meta server can record anything; the gain was not measured. Off because it
-    // hides the loss. Give it only if the command fails without it. See
-    // journal/bugs/lost-appends-read-as-zeros.md.
-    #[arg(long, requires = "accept_data_loss")]
-    allow_zeros: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -65,12 +57,6 @@ pub fn run(options: &Options) -> Result<()> {
         report(false, &findings)?;
         let flag = if unproven.is_empty() { "--accept-data-loss" } else { "--drives-are-current" };
         bail!("nothing was changed. If no drive with later writes will return, add {flag}");
-    }
-    if options.accept_data_loss && !older.is_empty() && !options.allow_zeros {
-        short_chunks::record(&cluster, &status, &older).context(
-            "no chain was brought back, because the lost bytes cannot be recorded. Try again, or add \
-             --allow-zeros to let them read as zeros",
-        )?;
     }
     let mut count = unproven.len();
     cluster.order(Admin::Trust(unproven_ids.into_iter().collect()))?;
