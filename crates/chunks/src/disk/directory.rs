@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::{Lineage, TermPosition};
 use catena_types::{ChainId, ChunkId, ClusterId, FormatLevel, TargetId, checksum};
-use rustix::fs::{OFlags, fstatvfs};
+use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW, fstatvfs, futimens};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -180,7 +180,9 @@ impl Directory {
     /// Durably gives the directory a [token](Self::continuity_token) that none of its snapshots has.
     pub fn change_continuity_token(&self) -> io::Result<()> {
         let identity = fs::File::open(self.path.join(IDENTITY_FILE))?;
-        identity.set_modified(std::time::SystemTime::now())?;
+        // Unlike a given time, "now" needs no ownership of the file.
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        futimens(&identity, &Timestamps { last_access: now, last_modification: now })?;
         identity.sync_all()
     }
 
