@@ -146,6 +146,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
+| [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
 | [An appender's `fsync` succeeded although another host's appends were lost](appenders-sync-hid-lost-appends.md) | wrong answer |

@@ -701,6 +701,25 @@ def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
     expect(outcome is None and sizes == [10] * 4, f"fsync gives {outcome!r}, and other hosts see {sizes}")
 
 
+def test_writers_of_slices_that_are_cut_off_together_keep_their_writes(lab):
+    lab.up(mounts=4)
+    write_file(lab.path(3, "other"), b"this host stays connected")
+    descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file")[:3]]
+    for turn in range(6):
+        for host, descriptor in enumerate(descriptors):
+            os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
+    # The lab would cut and heal them one after another, which is slow on a busy machine.
+    lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
+    wait_until(lambda: lab.log("meta-0").count("session has expired") >= 3, "their leases end")
+    lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
+    for host in range(3):
+        read_file(lab.path(host, "other"))  # It has rejoined.
+    outcomes = [attempt(os.fsync, descriptor) for descriptor in descriptors]
+    found = read_file(lab.path(3, "file"))
+    kept = [found.count(letter) / MIB for letter in b"abc"]
+    expect(outcomes == [None] * 3 and kept == [6] * 3, f"fsync gives {outcomes}, and MiB kept of 6: {kept}")
+
+
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.up()
     here, there = lab.paths("file")

@@ -257,7 +257,7 @@ impl Volume {
         }
         match self.tree.outcomes.get(&(waiter.client, waiter.sequence)) {
             Some(&outcome) => self.reply_from_outcome(waiter, outcome),
-            None => self.await_expired_sessions().and_then(|()| self.execute(waiter)),
+            None => self.await_expired_sessions(waiter.client).and_then(|()| self.execute(waiter)),
         }
     }
 

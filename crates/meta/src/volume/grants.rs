@@ -5,6 +5,7 @@
 //! different hosts keep using it. After that its shared leases are recalled, and the next client may cache or
 //! own it again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use catena_wire::meta::{
 
 use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
+use super::sessions::RECONNECTION_TIME;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Record, Taint, for_message};
@@ -140,6 +142,7 @@ impl Volume {
         let idle = |(&inode, &appended): (&InodeId, &Moment)| {
             (inode, self.now.moment - appended >= pause_that_ends_appending(self.run_count(inode)))
         };
+        let mut still_due = BTreeMap::new();
         for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
             if idle && !self.jobs.is_busy(inode) && !self.backlogs.is_pending(inode) {
                 self.stop_sequencing(inode);
@@ -149,11 +152,17 @@ impl Volume {
             let written = self.tree.is_being_written(inode) && self.leases.owner(inode).is_none();
             if readers.is_none() && !written {
                 self.shared.remove(&inode);
+            } else if self.tree.writers_of(inode).any(|writer| self.tree.is_expired(writer)) {
+                // Hosts that fell silent together get time to return together.
+                let due = self.unshare_at.get(&inode).copied();
+                let due = due.or(self.is_used(inode).then_some(self.now.moment + RECONNECTION_TIME));
+                match due {
+                    Some(due) if self.now.moment < due => _ = still_due.insert(inode, due),
+                    Some(_) => self.unshare(inode),
+                    None => {}
+                }
             } else if !self.contention.is_contended(inode, self.now.moment) {
-                let mut live_writers =
-                    holders(Right::SharedWrite).filter(|&client| !self.tree.is_expired(client));
-                let (first, second) = (live_writers.next(), live_writers.next());
-                drop(live_writers);
+                let (first, second) = (writers, holders(Right::SharedWrite).nth(1));
                 // Another host's append needs no lease, and would keep the writer from becoming the owner.
                 let alone = readers.is_none()
                     && second.is_none()
@@ -162,12 +171,13 @@ impl Volume {
                         !self.backlogs.has_records_of_others(inode, writer)
                             && !self.has_other_appender(inode, writer)
                     });
-                let writers_left = readers.is_some() && first.is_none() && (writers.is_some() || !written);
+                let writers_left = readers.is_some() && first.is_none() && !written;
                 if alone || writers_left {
                     self.unshare(inode);
                 }
             }
         }
+        self.unshare_at = still_due;
     }
 
     fn run_count(&self, inode: InodeId) -> usize {
@@ -175,15 +185,18 @@ impl Volume {
     }
 
     /// For a session that has just expired. Other holders of shared leases use the file without asking meta, so the
-    /// session's late writes could overwrite theirs unless it loses its lease now.
+    /// session's late writes could overwrite theirs unless it loses its lease now. If they are all silent too,
+    /// [`Self::unshare_uncontended`] does that a little after one of them is heard again.
     pub(super) fn unshare_if_used_without(&mut self, inode: InodeId, expired: ClientId) {
-        let holders = |right| self.leases.holders_of(inode, right);
-        let is_used = || {
-            holders(Right::SharedRead).chain(holders(Right::SharedWrite)).any(|it| !self.tree.is_expired(it))
-        };
-        if self.tree.writers.contains(&(inode, expired)) && is_used() {
+        if self.tree.writers.contains(&(inode, expired)) && self.is_used(inode) {
             self.unshare(inode);
         }
+    }
+
+    /// Whether a client that is being heard has a shared lease.
+    fn is_used(&self, inode: InodeId) -> bool {
+        let holders = |right| self.leases.holders_of(inode, right);
+        holders(Right::SharedRead).chain(holders(Right::SharedWrite)).any(|it| self.is_heard(it))
     }
 
     /// Recalls the shared leases. No call waits for that, so the file is not blocked.

@@ -206,6 +206,8 @@ pub struct Volume {
     followers: BTreeMap<InodeId, followers::Followers>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
+    /// For those that are in use beside an expired writer: when that writer loses its lease.
+    unshare_at: BTreeMap<InodeId, Moment>,
     range_recalls: RangeRecalls,
     backlogs: Backlogs,
     jobs: Jobs,
@@ -246,6 +248,7 @@ impl Volume {
             contention: Contention::default(),
             followers: BTreeMap::new(),
             shared: BTreeMap::new(),
+            unshare_at: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),
             backlogs: Backlogs::default(),
             jobs: Jobs::default(),

@@ -45,7 +45,7 @@ const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 /// collected.
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
-const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+pub const RECONNECTION_TIME: Duration = Duration::from_secs(3);
 /// Several times a healthy client's poll interval.
 const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
@@ -58,6 +58,8 @@ const LIMITS_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Session {
     /// The serial at which the client must have joined. It rises at a failover and when the session expires.
     pub floor: Serial,
+    /// A little after the end of its last silence.
+    awaits_others_until: Moment,
     /// While the session has yet to join at `floor`: what it has claimed so far.
     pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
@@ -147,6 +149,8 @@ pub struct Sessions {
     limits_updated: Moment,
     /// No session expires before this.
     no_expiry_before: Moment,
+    /// No client has been heard for [`ISOLATED_AFTER`].
+    hears_nobody: bool,
     /// Every session has expired, and no client has been heard since.
     have_all_expired: bool,
     /// Until then, calls wait for those sessions to return.
@@ -165,6 +169,7 @@ impl Sessions {
             max_holds: u32::MAX,
             limits_updated: now,
             no_expiry_before: now,
+            hears_nobody: false,
             have_all_expired: false,
             no_calls_before: now,
         }
@@ -244,15 +249,21 @@ impl Volume {
             self.tree.sessions.keys().all(|&client| self.tree.is_expired(client));
     }
 
-    /// Makes a call wait while sessions that this leader's own partition may have expired have time to return, if one
-    /// of them has anything to lose.
-    pub(super) fn await_expired_sessions(&self) -> Attempt {
+    /// Makes a call wait while expired sessions that may have shared the caller's outage have time to return. Those are
+    /// all that have anything to lose if this leader heard nobody, and otherwise the writers of the caller's shared files.
+    pub(super) fn await_expired_sessions(&self, caller: ClientId) -> Attempt {
+        let shares_a_file = || {
+            let mut expired = self.tree.writers.iter().filter(|&&(_, writer)| self.tree.is_expired(writer));
+            expired.any(|&(inode, _)| self.tree.writers.contains(&(inode, caller)))
+        };
+        let now = self.now.moment;
+        let has_just_returned = self.sessions.get(&caller).is_some_and(|it| now < it.awaits_others_until);
         let has_stake = || {
             let holders = self.tree.writers.iter().chain(self.tree.early_appends.keys()).map(|&(_, it)| it);
             let lockers = self.tree.locks.values().flatten().map(|lock| lock.client);
             holders.chain(lockers).any(|client| self.tree.is_expired(client))
         };
-        if self.now.moment < self.sessions.no_calls_before && has_stake() {
+        if now < self.sessions.no_calls_before && has_stake() || has_just_returned && shares_a_file() {
             return Err(self.wait_for_time());
         }
         Ok(())
@@ -354,10 +365,17 @@ impl Volume {
             self.session(client).renewable_at = self.journal.gate();
         }
         let now = self.now.moment;
+        if std::mem::take(&mut self.sessions.hears_nobody) {
+            self.postpone_expiry(now);
+        }
         if std::mem::take(&mut self.sessions.have_all_expired) {
             self.sessions.no_calls_before = now + RECONNECTION_TIME;
         }
+        let was_silent = !self.is_heard(client);
         let session = self.session(client);
+        if was_silent {
+            session.awaits_others_until = now + RECONNECTION_TIME;
+        }
         (session.last_heard, session.inherited_silence) = (now, Duration::ZERO);
     }
 
@@ -383,17 +401,25 @@ impl Volume {
         self.sessions.no_expiry_before = now + RECONNECTION_TIME;
     }
 
+    /// Whether the session is neither expired nor silent.
+    pub(super) fn is_heard(&self, client: ClientId) -> bool {
+        let is_recent =
+            |it: &Session| self.now.moment - it.last_heard + it.inherited_silence < MIN_STORED_SILENCE;
+        !self.tree.is_expired(client) && self.sessions.get(&client).is_some_and(is_recent)
+    }
+
     /// Whether several sessions are open, and no client at all is heard.
-    fn is_isolated(&self) -> bool {
-        let last_heard =
-            self.sessions.table.values().map(|session| session.last_heard).max().unwrap_or_default();
-        (ISOLATED_AFTER..MAX_ISOLATION).contains(&(self.now.moment - last_heard))
+    fn is_isolated(&self, silence_of_all: Duration) -> bool {
+        (ISOLATED_AFTER..MAX_ISOLATION).contains(&silence_of_all)
             && self.sessions.table.keys().filter(|&&client| !self.tree.is_expired(client)).nth(1).is_some()
     }
 
     pub(super) fn tick_sessions(&mut self) {
         let now = self.now.moment;
-        let is_isolated = self.is_isolated();
+        let last_heard = self.sessions.table.values().map(|session| session.last_heard).max();
+        let silence_of_all = last_heard.map_or(Duration::ZERO, |last_heard| now - last_heard);
+        self.sessions.hears_nobody = silence_of_all >= ISOLATED_AFTER;
+        let is_isolated = self.is_isolated(silence_of_all);
         if is_isolated {
             self.postpone_expiry(now);
         }

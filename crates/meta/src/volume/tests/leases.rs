@@ -169,6 +169,58 @@ fn once_all_sessions_have_expired_the_first_client_back_leaves_the_others_time_t
 }
 
 #[test]
+fn the_only_session_has_time_to_return_although_a_new_client_is_heard_just_before_it_would_expire() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    [B, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
+    rig.pass(2 * LEASE_EXPIRES_AFTER);
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.pass(LEASE_EXPIRES_AFTER - SECOND);
+
+    rig.rejoin(B, Vec::new());
+    rig.send(B, acquire(owned.inode, Want::Own));
+    rig.pass(2 * SECOND);
+    assert!(rig.volume.tree.writers.contains(&(owned.inode, A)));
+    rig.pass(2 * SECOND);
+    assert!(!rig.volume.tree.writers.contains(&(owned.inode, A)));
+}
+
+#[test]
+fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back_for_a_while() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    let mut granted = rig.info(A, acquire(inode, Want::Write));
+    for _ in 0..2 {
+        rig.info(B, acquire(inode, Want::Write));
+        granted = rig.info(A, acquire(inode, Want::Write));
+    }
+    let writers = |rig: &Rig| Vec::from_iter(rig.volume.tree.writers_of(inode));
+    assert_eq!(writers(&rig), [A, B]);
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.pass(SECOND);
+    rig.peer(B).behaviour = Behaviour::Silent;
+    rig.pass(60 * SECOND);
+    assert_eq!(writers(&rig), [A, B]);
+
+    let claim = Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode: mode(&granted),
+        locked: false,
+        is_appender: false,
+        follows: false,
+        writer_report: 0,
+    };
+    assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
+    rig.send(A, acquire(inode, Want::WriteSlice));
+    rig.pass(2 * SECOND);
+    assert_eq!(writers(&rig), [A, B]);
+    rig.pass(2 * SECOND);
+    assert!(!writers(&rig).contains(&B));
+}
+
+#[test]
 fn a_session_that_never_returns_ends() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
