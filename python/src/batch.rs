@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::{ptr, slice, thread};
 
 use catena_client::{Error, Interrupt, Result};
-use catena_types::CHUNK_BYTES;
+use catena_types::{Buffer, CHUNK_BYTES};
 use parking_lot::Mutex;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use crate::call::{detached, os_error};
 use crate::handle::Handle;
+use crate::mappings::{Mappings, is_on_heap};
 
 /// A longer range is shared between threads. It is cut only between chunks, so each chunk's part stays
 /// atomic.
@@ -109,13 +110,24 @@ pub fn read<'py>(
     let spans: Vec<_> = targets.iter().map(Target::span).collect();
     check_apart(&spans)?;
     let mut parts = Vec::with_capacity(requests.len());
-    for (request, ((file, offset, _), span)) in requests.iter().zip(spans).enumerate() {
+    // Each is a request whose buffer maps the file that it reads, what is filled in its place, and that buffer.
+    let (mut mappings, mut copies) = (Mappings::default(), Vec::new());
+    for (request, ((file, offset, target), span)) in requests.iter().zip(spans).enumerate() {
         if !span.is_empty() {
             // SAFETY: `targets` keeps the memory, which is writable and overlaps no other. As for `os.readv`,
             // the caller leaves it alone meanwhile.
             let into = unsafe { slice::from_raw_parts_mut(span.start, span.end.addr() - span.start.addr()) };
-            cut(Part { request, file: file.get(), offset: *offset, into, filled: 0 }, &mut parts);
+            let is_own = matches!(targets[request], Target::New(..)) || is_on_heap(target)?;
+            if !is_own && mappings.may_map(&span, file.get().inode()) {
+                copies.push((request, Buffer::new(into.len()), into));
+            } else {
+                cut(Part { request, file: file.get(), offset: *offset, into, filled: 0 }, &mut parts);
+            }
         }
+    }
+    for (request, copy, _) in &mut copies {
+        let (file, offset, _) = &requests[*request];
+        cut(Part { request: *request, file: file.get(), offset: *offset, into: copy, filled: 0 }, &mut parts);
     }
     let is_large = parts.iter().map(|part| part.into.len()).sum::<usize>() >= LARGE_BATCH_BYTES;
     let fill = |part: &mut Part<'_>| {
@@ -124,6 +136,11 @@ pub fn read<'py>(
     detached(python, |interrupt| in_parallel(&mut parts, threads, interrupt, fill))?
         .map_err(|(index, error)| os_error(&error, &parts[index].file.path))?;
     let filled = add_up(&parts, requests.len());
+    for (request, copy, into) in copies {
+        let length = filled[request];
+        // The page faults wait for the mount.
+        python.detach(|| into[..length].copy_from_slice(&copy[..length]));
+    }
     targets.into_iter().zip(filled).map(|(target, filled)| target.finish(python, filled)).collect()
 }
 

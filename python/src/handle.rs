@@ -27,7 +27,7 @@ pub struct Handle {
 #[pymethods]
 impl Handle {
     #[getter]
-    fn inode(&self) -> u64 {
+    pub fn inode(&self) -> u64 {
         self.inode.0
     }
 

@@ -13,6 +13,7 @@ mod batch;
 mod call;
 mod handle;
 mod identity;
+mod mappings;
 mod paths;
 mod process;
 mod session;

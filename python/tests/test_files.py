@@ -347,6 +347,26 @@ def test_a_reader_may_read_into_a_mapping_of_the_same_file(home, mounted):
     assert (mounted[1] / "f").read_bytes() == data[: 4 * MIB] + data[:MIB] + data[5 * MIB :]
 
 
+@pytest.mark.parametrize("length", [1000, 17 * MIB])
+@pytest.mark.parametrize("source, target", [(100, 0), (0, 100)])
+def test_a_read_may_move_bytes_within_a_mapping_of_its_file(home, mounted, length, source, target):
+    (mounted[1] / "f").write_bytes(data := noise(length + 100))
+    program = f"""
+        import numpy
+        mapping = numpy.memmap(sys.argv[2])
+        with client.open(path) as file:
+            assert file.pread_into(numpy.asarray(mapping)[{target} : {target + length}], {source}) == {length}
+        mapping.flush()
+    """
+    with interpreter(program, f"{home}/f", mounted[0] / "f") as process:
+        try:
+            assert process.wait(120) == 0
+        finally:
+            process.kill()
+    expected = data[:target] + data[source : source + length] + data[target + length :]
+    assert (mounted[1] / "f").read_bytes() == expected
+
+
 def drop_a_write(home, mounted, then):
     """Runs `then` in a process whose write to `path` was dropped. Returns what each `attempt` there gave."""
     program = f"""
