@@ -5,14 +5,15 @@ from __future__ import annotations
 import errno
 import functools
 import io
+import os
 import posixpath
 import shutil
 import stat
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
-from glob import has_magic
+from glob import escape, has_magic
 from os import PathLike, stat_result
 from typing import Any
 
@@ -20,11 +21,12 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.utils import stringify_path
+from fsspec.implementations.local import make_path_posix
+from fsspec.utils import other_paths, stringify_path
 
 from ._client import Client, Path, plain
-from ._file import MARGIN_BYTES, File
-from ._transaction import Compressed, Draft, Transaction
+from ._file import MARGIN_BYTES, Compressed, File
+from ._transaction import Draft, Transaction
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
@@ -37,6 +39,7 @@ class CatenaFileSystem(AbstractFileSystem):
     protocol = "catena"
     root_marker = "/"
     transaction_type = Transaction
+    _started: Transaction | None = None
 
     def __init__(
         self,
@@ -138,7 +141,7 @@ class CatenaFileSystem(AbstractFileSystem):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         depth = (-1 if maxdepth is None else maxdepth) if recursive else 0
-        for each in reversed(self._expand(path, maxdepth)):
+        for each in reversed(self.expand_path(path, maxdepth=maxdepth)):
             self._remove(each, depth)
 
     def _remove(self, path: str, depth: int, levels: int = 0, copied: stat_result | None = None) -> None:
@@ -149,14 +152,72 @@ class CatenaFileSystem(AbstractFileSystem):
                 self._remove(posixpath.join(path, name), depth - 1, levels + 1)
         self.client._session().remove(path, is_directory, levels, copied)
 
-    def _expand(self, paths: Path | Iterable[Path], maxdepth: int | None = None) -> list[str]:
-        """As `expand_path`, except that a name which exists is never taken for a pattern."""
-        names = {plain(path) for path in ([paths] if isinstance(paths, str | PathLike) else paths)}
-        patterns = {name for name in names if has_magic(name) and not self.lexists(name)}
-        matches = {match for pattern in patterns for match in self.glob(pattern, maxdepth=maxdepth)}
-        if not (found := names - patterns | matches):
-            raise FileNotFoundError(paths)
+    def expand_path(
+        self, path: Path | Iterable[Path], recursive: bool = False, maxdepth: int | None = None, **_: Any
+    ) -> list[str]:
+        """As fsspec's, except that a name which exists is never taken for a pattern."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        found: set[str] = set()
+        for name in map(self._strip_protocol, [path] if isinstance(path, str | PathLike) else path):
+            if pattern := self._pattern(name):
+                # The match has used up one level.
+                tops, depth = self.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
+            else:
+                tops, depth = [name] if not recursive or self.exists(name) else [], maxdepth
+            found.update(tops)
+            for top in tops if recursive and depth != 0 else ():
+                found.update(self.find(top, maxdepth=depth, withdirs=True))
+        if not found:
+            raise FileNotFoundError(path)
         return sorted(found)
+
+    def _pattern(self, path: str) -> str | None:
+        """What to match, unless `path` is just a name. As much of it as exists stands for itself."""
+        head = path
+        while has_magic(head) and not self.lexists(head):
+            head = posixpath.dirname(head)
+        rest = path[len(head) :]
+        return escape(head) + rest if has_magic(rest) else None
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        sources, targets = self._pair(path1, path2, recursive, maxdepth, self.isdir)
+        super().copy(sources, targets, recursive, maxdepth, on_error, **options)
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        local = make_path_posix(lpath) if isinstance(lpath, str) else lpath
+        sources, targets = self._pair(rpath, local, recursive, maxdepth, os.path.isdir)
+        super().get(sources, lpath if targets is local else targets, recursive, callback, maxdepth, **options)
+
+    def _pair(
+        self, source: Any, target: Any, recursive: bool, maxdepth: int | None, isdir: Callable[[str], bool]
+    ) -> tuple[Any, Any]:
+        """fsspec would place the copy of a name that only looks like a pattern as it places a match."""
+        if not (isinstance(source, str) and isinstance(target, str) and has_magic(source)):
+            return source, target
+        if self._pattern(plain(source)):
+            return source, target
+        sources = self.expand_path(source, recursive, maxdepth)
+        if not recursive or maxdepth is not None:
+            sources = [each for each in sources if not self.isdir(each)]
+        is_into = (target.endswith("/") or isdir(target)) and not source.endswith("/")
+        return sources, other_paths(sources, target, exists=is_into) if sources else []
 
     def mv(
         self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
@@ -166,8 +227,8 @@ class CatenaFileSystem(AbstractFileSystem):
             raise ValueError("a directory moves as a whole, so maxdepth has no meaning")
         if isinstance(path1, list) and isinstance(path2, list):
             moves = list(zip(path1, path2, strict=True))
-        elif isinstance(path1, list) or has_magic(plain(path1)) and not self.lexists(path1):
-            moves = [(source, _inside(path2, source)) for source in self._expand(path1)]
+        elif isinstance(path1, list) or self._pattern(plain(path1)):
+            moves = [(source, _inside(path2, source)) for source in self.expand_path(path1)]
         elif plain(path1) == plain(path2):
             return
         else:
@@ -204,8 +265,11 @@ class CatenaFileSystem(AbstractFileSystem):
             taken.add(entry(target))
 
     def _move(self, source: str, target: str) -> None:
-        if self.lexists(source):
+        if (status := self._status(source, follow=False)) is not None:
             self._prepare_for(target)
+            if stat.S_ISLNK(status.st_mode) and (file := self._status(source)):
+                if (replaced := self._status(target, follow=False)) and replaced.st_ino == file.st_ino:
+                    raise shutil.SameFileError(f"{source} is a link to {target}")
         try:
             self.client.rename(source, target)
         except OSError as error:
@@ -347,6 +411,8 @@ class CatenaFileSystem(AbstractFileSystem):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         path = self._strip_protocol(path)
         compression = get_compression(path, compression)
+        if compression == "zip" and "a" in mode:
+            raise ValueError("cannot append to a zip archive")
         binary = mode if "b" in mode else mode.replace("t", "") + "b"
         transaction = self._transaction if self._intrans else None
         autocommit = options.get("autocommit", transaction is None)
@@ -371,7 +437,36 @@ class CatenaFileSystem(AbstractFileSystem):
         if "r" in mode:
             return self.client.open(path, mode)
         self._prepare_for(path)
-        return self.client.open(path, mode) if autocommit else Draft(self.client, plain(path), mode)
+        if autocommit:
+            return self.client.open(path, mode)
+        replaced = self._status(path) if "w" in mode else None
+        if replaced is None or not stat.S_ISREG(replaced.st_mode):
+            return Draft(self.client, plain(path), mode)
+        draft = Draft(self.client, plain(path), mode, permissions=0o600)
+        try:
+            permissions = replaced.st_mode & 0o777
+            if draft.stat().st_gid != replaced.st_gid:
+                # Another group gets no more than it had, which is what everybody had.
+                permissions &= 0o707 | (permissions & 0o7) << 3
+            self.client.chmod(draft.name, permissions)
+        except BaseException:
+            with suppress(OSError):
+                draft.discard()
+            raise
+        return draft
+
+    def start_transaction(self) -> Any:
+        if self._intrans:
+            raise RuntimeError("this file system is already in a transaction")
+        self._started = super().start_transaction()
+        return self._started
+
+    def end_transaction(self) -> None:
+        """A `with` that has joined the transaction may have ended it already."""
+        started, self._started = self._started, None
+        if started is not None and started.has_discarded and not self._intrans:
+            raise RuntimeError("the transaction has failed, and its files were discarded")
+        super().end_transaction()
 
     def _prepare_for(self, path: str) -> None:
         if self.auto_mkdir and not self.exists(parent := self._parent(path)):

@@ -7,6 +7,8 @@ import os
 import pickle
 import shutil
 import signal
+import subprocess
+import sys
 from contextlib import suppress
 
 import fsspec
@@ -175,6 +177,32 @@ def test_a_name_that_exists_is_not_taken_for_a_pattern(fs, home, mounted):
     assert fs.find(home) == [f"{home}/{name}" for name in ("a1", "b1", "into/b[1]")]
 
 
+def test_a_directory_that_exists_is_not_taken_for_a_pattern(fs, home):
+    fs.pipe({f"{home}/{name}": b"" for name in ("run[1]/a", "run[1]/b", "run1/a", "run1/b")})
+    fs.mv(f"{home}/run[1]/a*", f"{home}/to/")
+    fs.rm(f"{home}/run[1]/*")
+    pytest.raises(FileNotFoundError, fs.rm, f"{home}/run[1]/a")
+    assert fs.find(home) == [f"{home}/{name}" for name in ("run1/a", "run1/b", "to/a")]
+
+
+def test_a_name_that_exists_is_read_and_copied_as_any_other(fs, home, tmp_path):
+    fs.pipe({f"{home}/d[1]/a[1]": b"mine", f"{home}/d[1]/a1": b"other", f"{home}/d1/a1": b"other"})
+    assert fs.cat(f"{home}/d[1]/a[1]") == b"mine"
+    fs.copy(f"{home}/d[1]/a[1]", f"{home}/to/b")
+    fs.copy(f"{home}/d[1]", f"{home}/to", recursive=True)
+    assert fs.cat(f"{home}/to/b") == fs.cat(f"{home}/to/d[1]/a[1]") == b"mine"
+    fs.get(f"{home}/d[1]/a[1]", f"{tmp_path}/b")
+    fs.get(f"{home}/d[1]/a[1]", f"{tmp_path}/new/")
+    assert (tmp_path / "b").read_bytes() == (tmp_path / "new/a[1]").read_bytes() == b"mine"
+
+
+def test_a_link_is_not_moved_over_its_own_file(fs, home):
+    fs.pipe(f"{home}/store/f", b"kept")
+    fs.symlink("store/f", f"{home}/f")
+    pytest.raises(shutil.SameFileError, fs.mv, f"{home}/f", f"{home}/store")
+    assert fs.cat(f"{home}/store/f") == b"kept"
+
+
 @pytest.mark.parametrize("swapped", ["tree", "tree/sub"])
 def test_a_removal_is_not_led_away_by_a_link_that_replaces_a_directory(
     fs, home, mounted, monkeypatch, swapped
@@ -261,6 +289,59 @@ def test_a_second_transaction_does_not_drop_the_files_of_the_first(fs, home):
         pass
     fs.end_transaction()
     assert fs.ls(home) == [f"{home}/a", f"{home}/b"]
+
+
+def test_a_transaction_is_not_started_twice_nor_ended_as_if_it_had_not_failed(fs, home):
+    fs.start_transaction()
+    fs.pipe(f"{home}/a", b"")
+    try:
+        pytest.raises(RuntimeError, fs.start_transaction)
+    finally:
+        fs.end_transaction()
+    fs.start_transaction()
+    fs.pipe(f"{home}/b", b"")
+    with pytest.raises(ZeroDivisionError), fs.transaction:
+        raise ZeroDivisionError
+    pytest.raises(RuntimeError, fs.end_transaction)
+    assert fs.ls(home) == [f"{home}/a"]
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o775])
+def test_a_transaction_keeps_the_mode_of_a_file_that_it_replaces(fs, home, mode):
+    fs.pipe(f"{home}/f", b"old")
+    fs.chmod(f"{home}/f", mode)
+    with fs.transaction:
+        fs.pipe(f"{home}/f", b"new")
+    assert (fs.cat(f"{home}/f"), fs.info(f"{home}/f")["mode"] & 0o777) == (b"new", mode)
+
+
+def test_a_child_neither_discards_nor_commits_its_parents_drafts(fs, home):
+    with fs.transaction as transaction:
+        fs.pipe(f"{home}/f", b"new")
+        Child(lambda: transaction.__exit__(SystemExit, SystemExit(), None)).result()
+        Child(lambda: bool(pytest.raises(RuntimeError, transaction.complete))).result()
+        assert not fs.exists(f"{home}/f")
+    assert fs.cat(f"{home}/f") == b"new"
+
+
+def test_a_zip_archive_is_not_appended_to(fs, home):
+    pytest.raises(ValueError, fs.open, f"{home}/f.zip", "a", compression="infer")
+    assert fs.ls(home) == []
+
+
+@pytest.mark.parametrize("compression", ["gzip", "xz", "zip"])
+def test_exit_ends_a_compressed_file_that_a_daemon_thread_keeps(fs, home, compression):
+    program = f"""
+import atexit, sys, threading, time
+atexit.register(lambda: file.write(" and late"))
+import fsspec
+file = fsspec.filesystem("catena").open("{home}/f", "w", compression="{compression}")
+file.write("early")
+threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+    with fs.open(f"{home}/f", compression=compression) as file:
+        assert file.read() == b"early and late"
 
 
 def test_a_draft_that_nothing_would_commit_is_refused(fs, home, monkeypatch):
