@@ -22,3 +22,4 @@ writes did not change by more than the noise of a busy machine, about 25%. Nor d
 machine, with the mapping refused by a limit on addresses. An earlier rise of 35 to 110% is as large as the spread between these runs, and did not repeat.
 
 **Test.** The three tests named `test_reads_are_served_again_after_a_kill_...` in `testing/regressions/test_mount_recovery.py`. The last two are expected to fail sometimes, the second only rarely.
+`test_the_mounts_buffers_cannot_be_swapped_out` has no race, and must pass.

@@ -67,25 +67,56 @@ def test_reads_are_served_again_after_a_kill_for_memory(lab):
     kill_while_reading(lab, kill)
 
 
-def swap_out_and_kill(pid, process):
+def buffers_address(pid):
     lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
     shared = [[int(it, 16) for it in line.split()[0].split("-")] for line in lines if " rw-s " in line]
-    start, _ = max(shared, key=lambda addresses: addresses[1] - addresses[0])
+    return max(shared, key=lambda addresses: addresses[1] - addresses[0])[0]
+
+
+def swap_out(process, address):
     # The kernel unmaps a page before it looks for swap, so this works on a host that has none.
-    signal.pidfd_send_signal(process, signal.SIGSTOP)
-    buffers = struct.pack("PN", start, 1024 * MIB)
+    buffers = struct.pack("PN", address, 1024 * MIB)
     checked(libc.syscall(PROCESS_MADVISE, process, buffers, c_long(1), MADV_PAGEOUT, 0))
+
+
+def swap_out_and_kill(pid, process):
+    address = buffers_address(pid)
+    signal.pidfd_send_signal(process, signal.SIGSTOP)
+    swap_out(process, address)
     signal.pidfd_send_signal(process, signal.SIGCONT)
     time.sleep(0.0001)
     signal.pidfd_send_signal(process, signal.SIGKILL)
 
 
-@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
-def test_reads_are_served_again_after_a_kill_while_the_host_swaps(lab):
+def skip_without_noswap(lab):
     (probe := lab.scratch / "probe").mkdir()
     if lab.run("mount", "-t", "tmpfs", "-o", "noswap", "none", probe, check=False).status != 0:
         pytest.skip("the kernel has no tmpfs that is never swapped out")
     lab.run("umount", probe)
+
+
+def test_the_mounts_buffers_cannot_be_swapped_out(lab):
+    skip_without_noswap(lab)
+    lab.up()
+    write_file(lab.path(1, "file"), os.urandom(32 * MIB))
+    read_file(lab.path(0, "file"))
+    freeze(pid := lab.pid("mount-0"))
+    address = buffers_address(pid)
+
+    def resident_kib():
+        mappings = Path(f"/proc/{pid}/smaps").read_text()
+        return int(re.search(rf"^0*{address:x}-.*?^Rss: +(\d+)", mappings, re.MULTILINE | re.DOTALL)[1])
+
+    before = resident_kib()
+    swap_out(os.pidfd_open(pid), address)
+    after = resident_kib()
+    # Swappable memory loses nearly all. The kernel may also unmap a few pages to move them.
+    expect(after > before / 2, f"of {before} KiB of buffers, {after} KiB stay in memory")
+
+
+@known_issue("read-fails-when-the-mount-is-killed-for-memory", sometimes=True)
+def test_reads_are_served_again_after_a_kill_while_the_host_swaps(lab):
+    skip_without_noswap(lab)
     lab.up()
     kill_while_reading(lab, swap_out_and_kill)
 
