@@ -26,5 +26,5 @@ That caller had mostly gone on to `mmap` the file, so the lease is no longer kep
 
 **Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.
 
-**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` is expected to fail, though not every time.
+**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it is expected to fail, though not every time.
 `a_truncate_soon_goes_ahead_of_a_stat_that_waits_for_it` is in `turns.rs`, and `no_lease_is_kept_during_a_page_read_that_has_had_to_ask_meta_again` in `crates/catena/tests/files/keepers.rs`.

@@ -936,6 +936,7 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
 
 
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_an_upgrade(lab):
+    skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
     lab.catena("remount", lab.path(0, ""))
     expect_the_bytes_or_an_error(lab, array)
@@ -1105,8 +1106,10 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
 
 
-@known_issue("truncate-held-up-other-hosts", sometimes=True)
-@pytest.mark.parametrize("has_stores", [False, True])
+@pytest.mark.parametrize(
+    "has_stores",
+    [False, pytest.param(True, marks=known_issue("truncate-held-up-other-hosts", sometimes=True))],
+)
 def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"a" * MIB)
