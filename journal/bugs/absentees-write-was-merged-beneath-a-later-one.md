@@ -6,6 +6,8 @@
 The absentee returned and its write was committed. A returning heir then replaced that with the later write, which was not built on it. Neither write had been
 acknowledged, and nobody read the first in that run. Had the heir stayed away for longer, a reader could have seen bytes that then vanished.
 
+**Found by.** The simulator.
+
 **Cause.** An absentee is merged only if the chain has taken no write since it resumed. The manager asked only the members, though a write may be staged on an heir alone.
 And if the chain had heirs, it went by a report that could be a second old.
 

@@ -5,6 +5,8 @@
 **How it showed.** A manager was started with another cluster's `--store`. It stood by, won the next election, and kept the term, so every call in the
 store's own cluster waited.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The store did not record whose it was.
 
 **Fix.** A leader records its cluster's ID in the store, once a member of one of the chains has reported to it. A manager compares that ID with its

@@ -4,6 +4,8 @@
 
 **How it showed.** A file of 3 MiB had been in a snapshot. After a backup, 16 bytes were appended. After the restore the whole file gave `EIO`.
 
+**Found by.** An independent review of meta.
+
 **Cause.** A write replaces a frozen chunk with a copy, and meta deleted the old chunk, which the backup named. A write across the end of a file, or
 to an unhealthy chain, can replace a chunk too.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** On one host, `O_APPEND` failed with `EOPNOTSUPP`, and `RWF_APPEND` overwrote synced bytes.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The mount assumed that every write raises the kernel's size to its end. An asynchronous write inside the size does not, and a
 truncate does not wait for it. So the mount ruled out the size that the kernel really had. Another host's truncate, seen by a `stat`, had
 the same effect.

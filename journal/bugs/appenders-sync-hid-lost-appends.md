@@ -4,6 +4,8 @@
 
 **How it showed.** Two hosts had a log open with `O_APPEND`. One appended and died. The other's `fsync` succeeded, and the record was gone. If the dead host had used `RWF_APPEND`, the `fsync` gave `EIO` instead.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A sync must cover every host's writes, and a healthy host must get no error. A host that buffered appends could keep only one of those rules, and [the second had been chosen](dead-host-failed-unrelated-syncs.md).
 
 **Fix.** There is no such loss any more. A host tells meta while it is an *appender*, that is, while it has a descriptor that appends to the file. Meta then keeps the file shared, grants other hosts no range lease,

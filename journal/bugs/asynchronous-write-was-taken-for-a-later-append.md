@@ -4,6 +4,8 @@
 
 **How it showed.** A thread submitted a write with `io_submit`, at a size that the file once had, and then made a longer write with `RWF_APPEND`. Both succeeded, but both were at the end of the file.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The mount found the thread in an append. It compared the bytes only if the lengths were equal, and took any shorter request for one part of that append.
 
 **Fix.** Unless the caller is sure to be waiting for the request, the request must be long enough to be an earlier part of a split call, or hold the call's first or last bytes.

@@ -5,6 +5,8 @@
 **How it showed.** It was found by comparing [the runbook](../../docs/operations.md#when-chains-wait-after-a-power-cut) with the code. Before `catena trust`, the operator checks that no server has
 printed "the log has a bad sector". A drive that had lost its last writes in that way passed the check. No release had this bug.
 
+**Found by.** A comparison of the runbook with the code; whose is not recorded.
+
 **Cause.** After [recovery began to use the mirror for any missing batch](zeroed-log-sector-cost-the-drive.md), it printed the message only if the mirror had the batch, which is the harmless case.
 If the mirror lacked the batch, as it can after a power cut, recovery took the bad sector for the end of the log without a word.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** It was found by reading, and reproduced by stopping the mount's threads that receive requests. `flock(LOCK_NB)` on another host was refused after the holder's last close had returned.
 
+**Found by.** A reading of the code; whose is not recorded.
+
 **Cause.** [Meta asks the holder's mount](lock-outlives-its-close.md) before it refuses a lock. The mount assumed that it would have read the `RELEASE` within a second of the `FLUSH`. That is wrong if the caller or the
 receiving thread gets no core for that long, or if a mapping has kept the file open. The same assumption could give `EIO` for a change [after a lost lock](call-by-path-ignores-a-lost-lock.md) had been closed.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With chaos confined to two busy cores, an append on an ordinary mount gave `EINTR` after 1.3 s, and another after 2.1 s.
 
+**Found by.** `catena-test chaos`.
+
 **Cause.** A caller's system call shows in `/proc` only once the caller sleeps, and for that it needs a core. [An inspection](users-memory-hung-the-mount.md) was given up after
 a second, whatever it was waiting for, and the call was then refused like a hidden caller's. The mount's waits for a drop of pages, and for a change of the remembered size,
 counted their second in the same way.

@@ -5,6 +5,8 @@
 **How it showed.** A review found it, and a test of meta showed it. One host kept writing a file and needed 200 ms to flush it, as with a log that is being rotated.
 Another kept using its directory, and needed 75 ms to answer a recall. A third host's `rename` or `link` of the file never returned.
 
+**Found by.** A review; whose is not recorded.
+
 **Cause.** The call first recalled the writer's lease, and then the directory's. While it waited for either, the other was granted again. Meta withholds the leases that a waiting call
 needs, but the call had not yet said that it needed the directory's. An exchange of two files that were being written starved in the same way.
 

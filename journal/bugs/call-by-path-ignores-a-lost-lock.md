@@ -5,6 +5,8 @@
 **How it showed.** A host held an `flock` and was partitioned. Another host took the lock, wrote and synced. The first host then opened the file again with `O_TRUNC`, as `flock FILE -c 'command > FILE'` does.
 When the partition ended, that emptied the file.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A lost lock failed only the descriptors that were open, and the truncates, removals and renames that the client had begun. A later call by
 path first waits in a lookup, and reaches the client as a new call after the loss. Nothing in it says whether its caller is the former holder, a child
 of the holder, or an unrelated process.

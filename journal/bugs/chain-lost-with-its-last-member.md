@@ -4,6 +4,8 @@
 
 **How it showed.** A chain was down to one member, or had just been taken over after a power cut, with a write in flight. That member's drive was destroyed. The other two returned intact, but only `catena abandon` was left, which erased them. If the member merely rebooted, the chain waited for `catena trust` although all its drives were up.
 
+**Found by.** An independent review of the control plane, and the outside check of the promises.
+
 **Cause.** The only member must have its heirs dropped before it commits anything. It asked for that as soon as any joiner started, and the manager then treated the heirs like members that were evicted long ago.
 
 **Fix.** A spare now copies all that is committed before the member asks, so the heirs stay for nearly the whole rebuild. Heirs that are dropped stay on record as *former holders* until the chain takes writes again.

@@ -5,6 +5,8 @@
 **How it showed.** The power failed while the head had staged a write that the two full drives would have refused. Afterwards all servers were up and
 all copies intact, but the chain served no reads and took no deletions.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** The head commits the staged write. The other two have no room for that version, so they never become members, and the chain withholds reads
 until its copies have been compared.
 

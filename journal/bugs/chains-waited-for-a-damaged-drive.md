@@ -5,6 +5,8 @@
 **How it showed.** One drive lost a page of its index in a power cut. All its chains then served nothing, although their other two drives
 were intact. No release had this bug: it came with [verifying the index](lost-index-write-served-old-data.md) and waiting for every holder.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The chains waited for the drive, and a damaged drive is reformatted only once every chain is served.
 
 **Fix.** The heartbeat names a target that is too damaged to open, and its chains resume without it, [unless it may have newer writes](damaged-drive-is-outvoted.md). It is

@@ -5,6 +5,8 @@
 **How it showed.** One run failed because `catena remount` gave up, as documented, when calls in flight took over 10 s. They were waiting for a dead
 host.
 
+**Found by.** A run of `catena-test chaos` that failed.
+
 **Cause.** Chaos demanded that every upgrade succeed, although another fault can hold calls up for longer than the command waits.
 
 **Fix.** Beside another fault, an upgrade that was refused for that reason is repeated, and must succeed within a minute. The history must show the cause: a call on that mount,

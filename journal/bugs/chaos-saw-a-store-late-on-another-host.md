@@ -5,6 +5,8 @@
 **How it showed.** Chaos on confined mounts, with seed 700199, reported a stale read of `mappings/contested`, a second after an outage of all storage servers.
 One host was in a store's `msync`, and loaded the new value. 38 ms later another host loaded the old one. The `msync` returned 0.45 s after that, and the other host's next load was right.
 
+**Found by.** A run of `catena-test chaos` that failed.
+
 **Cause.** The checker's. It took the first load of a value, on any host, as the time from which all hosts must see it. But [the semantics](../../docs/semantics.md#writing-through-a-mapping) promise a store
 to its own host at once, and to the others only after `msync`. The previous release promised the same.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** While one host wrote a checkpoint over a network of 48 Mbit/s, an append of 400 kB took from 12 s to over 30 s to become durable. Alone it takes half a second.
 
+**Found by.** Not recorded.
+
 **Cause.** TCP shares a link equally among connections, and the host sent 32 chunks at once. The servers' [limit on large writes](../appends-on-full-links.md#the-link-itself) cannot hold back what a host has already sent.
 
 **Fix.** A host sends each server only as many whole chunks at once as arrive there in a second (`chunk-client/src/link_permits.rs`). A burst begins with one. Such appends now take 2 to 6 s, but the first two of

@@ -4,6 +4,8 @@
 
 **How it showed.** It was found by reading the tests, and their history.
 
+**Found by.** An independent review of the tests.
+
 **Cause.** Tests of mappings and of `RWF_NOAPPEND` took any refusal for an old kernel. In chaos, a pause or a partition of any length excused errors and lost
 locks, and every read of a lost write was discarded. In the races, any earlier write excused a failed read after a crash. Two tests had been weakened.
 

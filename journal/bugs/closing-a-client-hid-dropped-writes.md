@@ -6,6 +6,8 @@
 The client reconnected with no memory of the error, so a rename published the empty file. A mount's stop and a Python process's
 exit were silent in the same way.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** `Client::shutdown` reported only errors that arose during the call, and looked only at files that still had something
 to flush.
 

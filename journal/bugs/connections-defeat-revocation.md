@@ -5,6 +5,8 @@
 **How it showed.** A limited client opened idle connections until the server had no descriptor left. It was still served 20 s after its revocation,
 and nothing was logged.
 
+**Found by.** An independent review of security.
+
 **Cause.** There is no limit on control connections. The server then cannot open the new `server.pem`, and drops the error.
 
 **Fix.** Clients' control connections may take seven eighths of a server's descriptors, or one eighth on a storage server. Limited credentials may take

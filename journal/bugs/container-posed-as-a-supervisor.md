@@ -4,6 +4,8 @@
 
 **How it showed.** `catena remount` reported success, and the mount still ran the old release.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The supervisor's address is an abstract socket, and any process in the network namespace can bind one like it. The command checked only the
 listener's user.
 

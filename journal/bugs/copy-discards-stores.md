@@ -5,6 +5,8 @@
 **How it showed.** One thread copied 1,000 bytes with `copy_file_range` while another stored to offset 2,000 of a
 mapping of the target. `msync` succeeded, and the store was gone.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** After a copy the kernel removes every page that the copy touched, and does not write them back first.
 
 **Fix.** If the target has been mapped, before or during the copy, the mount answers `EOPNOTSUPP`. The kernel then

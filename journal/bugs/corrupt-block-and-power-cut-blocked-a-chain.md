@@ -5,6 +5,8 @@
 **How it showed.** All of a chain's servers restarted during an overwrite, and one had a flipped bit. The chain never served reads
 or writes again.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** The chain withheld reads until the third replica had been compared. That replica needed a chunk which the tail first
 had to repair, with an ordinary read.
 

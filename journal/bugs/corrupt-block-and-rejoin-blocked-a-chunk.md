@@ -5,6 +5,8 @@
 **How it showed.** A chunk was being overwritten while a server rejoined, and the tail had a flipped bit. All reads and writes of
 the chunk hung.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** The write waited for the joiner's copy, and the copy for the tail's repair. The repair was an ordinary read, which
 waited for the write.
 

@@ -5,6 +5,8 @@
 **How it showed.** An upgraded server rejoined a chain that still had a member of the previous release. The tail had a corrupt block in a chunk that the joiner lacked,
 and that chunk was written. The write never returned, and the chain never became fully replicated, so the upgrade could not go on.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** It is [an earlier bug](corrupt-block-and-rejoin-blocked-a-chunk.md), whose fix needs the new release on both sides. The write waits for the joiner's copy, the copy waits for the tail's repair,
 and a member of the previous release gives the tail its block only once the write has committed. The tail kept answering the joiner, which therefore never gave up.
 

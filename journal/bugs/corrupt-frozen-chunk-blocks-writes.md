@@ -5,6 +5,8 @@
 **How it showed.** A block was corrupt on every drive, in a chunk that a snapshot had frozen. Every write to that chunk gave `EIO`, including
 an append, and a write that would have replaced the block. After one failed append or punch, no part of the file could be written, and no snapshot could be taken of it.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The first write to a frozen chunk copies all of it, and the copy failed at the corrupt block. Meta also copies the file's last chunk, before an append
 and after a truncate or a failed write, and let nobody write until that had succeeded.
 

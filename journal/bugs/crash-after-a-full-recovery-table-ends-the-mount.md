@@ -5,6 +5,8 @@
 **How it showed.** After one moment in which the table could not grow, a crash of the serving process at any later time unmounts, and fails every job
 on the host.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** A record that cannot be saved removes the table's marker of completeness, and nothing puts it back. A successor refuses a table without it.
 
 **Fix.** The serving process keeps the values that it could not save, tries them again four times a second, and puts the marker back once none is

@@ -5,6 +5,8 @@
 **How it showed.** In `catena-test races --faults crash,upgrade`, one mount's serving process is killed about every 0.6 s. On the healthy mounts, writes and truncates of files that it had open then took up to 5.6 s,
 and once 9.9 s. An upgrade of such a mount has to wait for those calls, and was refused after 10 s.
 
+**Found by.** `catena-test races`.
+
 **Cause.** The calls wait until every follower has answered their announcement. A successor takes over its predecessor's following, and its new session had a whole lease, so nothing limited the wait.
 After repeated crashes the supervisor also paused for 0.5 s before each start. Most successors then lived for only 0.1 s, and died before they answered.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Meta carried out a create, and its reply was lost. Another host removed the file. The retry gave `ESTALE`, the kernel repeated the call, and the file appeared again.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** Meta builds the reply to a retry from the present state, in which the inode had gone.
 
 **Fix.** Such a retry of a create or a link now gives `EIO`, which nothing repeats. It cannot succeed, because there is no inode to return.

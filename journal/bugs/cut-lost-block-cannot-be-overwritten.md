@@ -5,6 +5,8 @@
 **How it showed.** A block was corrupt on every drive, and the file was truncated to 100 bytes past its start. A write of those 100 bytes gave `EIO`, although it needs nothing from the lost block.
 The same write succeeds if the file has always ended there.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** [The trim has failed](lost-last-block-blocked-the-whole-file.md), so the chunk is longer than the file. The servers do not know the file's size, and take the write for a change to part of the block, which needs the rest.
 
 **Fix.** The owner knows that the file has a dirty tail. If its write reaches the end of the file, the same patch also truncates the chunk, so the servers need nothing from that block.

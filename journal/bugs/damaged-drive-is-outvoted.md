@@ -7,6 +7,8 @@ read error made its index look damaged. The chain resumed from the two. The thir
 
 If the third stayed shut, the chain served the old data, and the drive was reformatted with no warning.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** [Chains did not wait for a damaged drive](chains-waited-for-a-damaged-drive.md), whatever it held, and the manager forgot that such a drive had yet to be compared.
 
 **Fix.** Each checkpoint saves every chain's newest version in a file beside the index. That file and the log tell how far each chain had come on a drive

@@ -5,6 +5,8 @@
 **How it showed.** In a test of the planner, an heir staged a write and died before it had reported it. An absentee returned, its write was merged, and the chain served again.
 When the heir returned, its write was merged too. That write was not built on the first, so bytes that had been read would have vanished.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** [The earlier fix](absentees-write-was-merged-beneath-a-later-one.md) goes by the heir's last report, which may be a second old, and which a new manager does not have.
 The absentee's takeover then made the heir an unreconciled replica, whose staged writes count.
 

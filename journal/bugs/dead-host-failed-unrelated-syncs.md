@@ -5,6 +5,8 @@
 **How it showed.** One of a log's writers died, and `fsync` gave `EIO` to the others, whose own records were safe. So did the `fsync` of a file on which the dead host had only a punch,
 a synchronous write or stores to a mapping under way. This came with [the reports of other hosts' lost writes](sync-ignores-other-hosts-writes.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta knew only whether an owner might have buffered something, and told every descriptor of every loss.
 
 **Fix.** An owner tells meta what it may leave unsynced: nothing, or any write. Punches, synchronous writes and stores to a mapping leave nothing, and a large append says whether its caller waits for it.

@@ -5,6 +5,8 @@
 **How it showed.** After a crash, a request for the mount's metrics was accepted and never answered, for as long as a chain was down. This is probably
 why a test once hung on Linux 6.18.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** A thread that waits in the kernel for a page keeps all the dead process's descriptors open, including its listening socket.
 
 **Fix.** Each serving process gives the supervisor a descriptor of that socket, and the supervisor shuts the socket down when the process ends. An older supervisor ignores the descriptor.

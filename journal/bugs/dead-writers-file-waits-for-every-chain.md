@@ -5,6 +5,8 @@
 **How it showed.** A writer's host and two storage servers were down. Other files could be read from the remaining server, but reads of the writer's
 synced bytes waited without limit.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The repair after a lost writer needs a fence on all the file's chains. A fence is a write, and a chain with one copy takes none.
 
 **Fix.** If readers are waiting, and a chain has had one copy for five seconds of the repair, meta fences that one copy. The fence is committed like any write, so every later member has it.

@@ -5,6 +5,8 @@
 **How it showed.** A user made a tree 4,000 deep with one busy file, and 1,000 snapshots of it. Each `catena status` then cost meta 1 GiB, and held
 the whole volume for 5 s.
 
+**Found by.** An independent review of security.
+
 **Cause.** To name a hot file, meta builds its path in every snapshot, under the volume's lock, and then keeps only the first.
 
 **Fix.** Meta builds only the paths that are asked for. It stops walking up at 4,096 bytes, and such a path begins with `/...`. Where all of a file's

@@ -4,6 +4,8 @@
 
 **How it showed.** A process that had called `io_setup` appended through io_uring, with `O_DIRECT`, after another host had changed the size. The write gave `EINTR` once. No release had this bug.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Such a write is sent by the thread that submits it, and not by a worker. The mount did not look in that thread's rings, because the request might instead have come from an `io_submit` that had returned,
 and an old entry had once made it [append the wrong write](noappend-write-is-appended.md).
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Two hosts held `LOCK_EX` on one directory at the same time.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The kernel grants locks on directories by itself, and sends FUSE no request.
 
 **Fix.** None is possible through FUSE. Lock a regular file instead. The system call, in `fs/locks.c`, ends with

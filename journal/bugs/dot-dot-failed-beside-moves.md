@@ -4,6 +4,8 @@
 
 **How it showed.** One host moved a directory back and forth. In that directory on another host, `ls -a` sometimes failed with "cannot access '..': Stale file handle".
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The mount [corrects the kernel's record of the parent](dot-dot-leads-to-the-old-parent.md) when a path begins in the directory. At the next request, for the parent, it checked that record again.
 A move between the two requests made it refuse the path, and the kernel repeats a call only once.
 

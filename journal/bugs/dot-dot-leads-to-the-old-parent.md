@@ -5,6 +5,8 @@
 **How it showed.** A process worked in a directory that another host moved. `getcwd` gave the old path, and `unlink("../state")` removed a file in the
 old parent.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The kernel resolves `..` by its own record, and moves that only if a lookup in the new parent returns the old FUSE node. A directory under a new
 parent always got a new node.
 

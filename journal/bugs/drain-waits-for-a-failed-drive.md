@@ -4,6 +4,8 @@
 
 **How it showed.** The server had no chains left and the cluster was healthy, but the command went on waiting.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The command waits until every drive is shown as drained, and a failed drive is always shown as failed.
 
 **Fix.** A failed drive that is being drained is shown as drained, with its failure, once no chain names it.

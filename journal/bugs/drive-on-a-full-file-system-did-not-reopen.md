@@ -5,6 +5,8 @@
 **How it showed.** Small files were written and deleted, and another program filled the file system. After a restart the drive failed to
 open, with "No space left on device".
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** Recovery rewrote all inline data, even where the space had since been given back to the file system.
 
 **Fix.** It rewrites only what some chunk still uses at the end of the log.

@@ -5,6 +5,8 @@
 **How it showed.** Once 257 clients had written one chunk, a write failed with `EIO` after a planned stop of one server, although it began
 afterwards. So did a write that a server's death interrupted, if 256 others wrote before its retry.
 
+**Found by.** An independent review of the drives and chains; the previous release's documents admitted part of it.
+
 **Cause.** A chunk stored its last 256 writers, to recognise their retries. If a write is in doubt and its writer may have left that list,
 the head cannot tell whether it has taken effect.
 

@@ -5,6 +5,8 @@
 **How it showed.** One member had been down for a while. After a power cut another booted with an empty disk. The two elected the stale one, and all
 that had been synced since it went down was gone.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The installation left each member able to found the cluster for ever. With no data, it took its old identity and voted.
 `ETCD_INITIAL_CLUSTER_STATE=existing` does not help, since the member then takes its identity from a peer.
 

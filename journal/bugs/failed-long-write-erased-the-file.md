@@ -4,6 +4,8 @@
 
 **How it showed.** One host opened an empty file with `O_APPEND`, and another wrote to it and synced. The first then appended 32 MiB with `io_submit`. The call failed, for the quota or with no fault at all, and the file was empty.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel splits the call into requests. If one fails, it keeps its old size, and [truncates the file to that](../ambiguous-writes.md). The mount refuses a truncate to any size that the kernel may have.
 But it had ruled out the old size when it answered the first part, so it took this truncate for the program's.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A worker needed a new read proxy while the managers were out of reach for longer than `wait_seconds`. The cluster came back, and the worker never returned from its first call.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A proxy that has not reached the cluster answers every request with the reason, and ended only after 20 ms without a connection. A worker that waits out the outage asked again at once.
 So the failed proxy never ended, and every process of that user on the host got its answer.
 

@@ -5,6 +5,8 @@
 **How it showed.** `full_drives_are_reported_lose_nothing_synced_and_can_be_emptied` failed once, on two cores beside a saturated disk. It deleted the file that had filled a drive,
 and the space had not come back after 90 s. The logs did not say why. Freezing the server for a few seconds gives the same result every time, so we infer that a call to it had timed out.
 
+**Found by.** A test that failed on a busy machine.
+
 **Cause.** No layout names the chunks of unsynced writes, so meta sweeps the chains for them when their writer is lost. If a call of that sweep took over 3 s, it was not repeated.
 The chunks then waited for the next sweep of the whole volume, five minutes later.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With three restarts of meta, 7 s apart, a read waited 32 s for a dead host. While failovers came less than 10 s apart, the wait never ended.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** Each new leader gave every session a whole lease.
 
 **Fix.** Once a session has been silent for 2 s, the leader stores its silence every second, and the next leader continues the count. That is safe because a lease is renewed only after the stored silence has been removed durably.

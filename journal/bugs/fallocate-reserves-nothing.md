@@ -4,6 +4,8 @@
 
 **How it showed.** `fallocate` of 4 GiB succeeded on a cluster of 1 GiB, and likewise beyond a quota.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** It only set the size. Space is taken by writes.
 
 **Fix.** Meta stores a *preallocation* for the holes in the range (`meta/src/volume/preallocations.rs`). It counts against the quota at once, and lets the file grow by that

@@ -5,6 +5,8 @@
 **How it showed.** Another host extended an open file and synced it. These calls, and `splice`, stopped at the old size until the next
 `stat` or `open`, and a load there gave `SIGBUS`.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** The kernel compares the offset with the remembered size, and returns 0 without asking the mount.
 
 **Fix.** A host that has a file open for reading, with or without writing, [follows its size](../followed-sizes.md). A call that changes the size, synced or not, returns only once every

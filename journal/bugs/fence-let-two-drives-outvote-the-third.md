@@ -6,6 +6,8 @@
 the unproven chain did not wait for the third holder, and could resume from two drives that had lost writes. When its drive was destroyed instead, `catena trust` did not offer
 a holder that had staged a newer write, and the chain stayed down.
 
+**Found by.** The simulator.
+
 **Cause.** For the fence, the other holders become both former holders and absentees. An unproven chain, and `catena trust`, passed over every absentee.
 
 **Fix.** When a chain becomes unproven, its former holders cease to be absentees, so it waits for them and compares them. `catena trust` offers every former holder.

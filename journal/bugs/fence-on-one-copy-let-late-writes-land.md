@@ -9,6 +9,8 @@
 - That copy's server rebooted, and the others returned. One of them had staged a last write of the lost writer, which now took effect. The file
   changed although nobody was writing it, and hosts that had it cached went on reading the earlier bytes.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta took the fence for as lasting as one on two copies. And the comparison after an outage keeps any newer version that a former holder has staged.
 
 **Fix.** After a fence that may be on one copy, the file can be read, but its next writer waits for a fence on two copies of every chain, as after a restore.

@@ -6,6 +6,8 @@
 log, and was erased. After a restart of all servers no drive opened. A file could also hold a whole batch, which recovery
 replayed.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** Small writes are copied into the log, so a batch's later pages begin with bytes that users chose. Recovery took any
 page with a plausible header and a matching checksum for a batch, both when it followed the log and when it looked for a batch
 beyond the end.

@@ -5,6 +5,8 @@
 **How it showed.** Two hosts had a checkpoint open with `O_RDWR`, and the storage servers were paused. Writes that extended the file waited for the servers, where the previous release had buffered them.
 This came with [following a file's size](../followed-sizes.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A follower fetches the size that has been announced, and meta then has the buffered slices published. So meta granted no range lease past the end of a followed file.
 
 **Fix.** If a range lease covers the end of the announced write, meta's notice has the size, and the follower fetches nothing. A truncate ends that lease first, so it cannot have come between.

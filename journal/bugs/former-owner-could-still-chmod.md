@@ -5,6 +5,8 @@
 **How it showed.** A user kept a descriptor of her directory. Root gave the directory to someone else, on another host. She then called
 `fchmod`, and read the new owner's files.
 
+**Found by.** An independent review of security.
+
 **Cause.** For `SETATTR` the kernel compares the caller with the owner that it has cached, and does not fetch it first. Neither the mount
 nor meta checked anything.
 

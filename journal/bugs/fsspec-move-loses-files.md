@@ -10,6 +10,8 @@
 - A file that was replaced or appended to while it was being copied between volumes was deleted, with the new bytes.
 - When root moved a user's set-user-ID file between volumes, the copy belonged to root and kept the bit. A private directory's copy was open to everyone until it was complete.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Nothing compared the targets with each other, and the copy between volumes made none of a rename's checks.
 
 **Fix.** A move that would give two files one name, or replace a file that it has yet to move, fails with `EEXIST` before it moves anything. Directories are compared by inode, since several paths may lead to one. Between volumes, a directory replaces only an empty directory, and is private until it is complete.

@@ -6,6 +6,8 @@
 
 A user who replaced a directory with a symbolic link, while root was removing the tree around it, had root remove the files that the link led to.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Every name with a wildcard character was taken for a pattern. A recursive removal looked at a directory once, and then removed its entries by their paths.
 
 **Fix.** A name that exists is never a pattern. Each removal refuses a path that has a link at or below the top of the tree, in the same walk that finds the directory to change.

@@ -6,6 +6,8 @@
 and aborted it because its server's main thread had exited. And a user who kept `/dev/fuse` open from an earlier mount with the same number passed for a live process of the mount.
 When the mount was killed, its calls hung and the guard never ended. Neither bug was released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The guard knew its connection only by number. The kernel gives that number to the next mount, and `/proc` goes on showing it for the old descriptors.
 
 **Fix.** The supervisor opens the connection's directory in `fusectl`, and gives it to the guard. That directory never leads to another connection, and the guard ends when it is empty.

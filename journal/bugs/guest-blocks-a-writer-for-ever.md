@@ -4,6 +4,8 @@
 
 **How it showed.** The client claimed a lease on a file from a new session every 4 s, and a write to that file never returned.
 
+**Found by.** An independent review of security.
+
 **Cause.** A session that names any predecessor may send claims, and meta grants a claimed read lease although it never gave it, and although a writer
 is waiting.
 

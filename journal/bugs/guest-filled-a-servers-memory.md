@@ -5,6 +5,8 @@
 **How it showed.** In tests, meta kept the error of every call of a guest that never said that its calls were over. A server also kept 400 MB of
 replies for one connection that did not read them. Each connection could have had 1,024 replies of up to 32 MiB.
 
+**Found by.** Not recorded.
+
 **Cause.** Both were limited only by the client's good behaviour.
 
 **Fix.** Meta keeps the last 64 errors of a guest's session, whose calls change nothing. A connection with limited credentials may have 256 KiB of unsent

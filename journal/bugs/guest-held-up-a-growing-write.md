@@ -5,6 +5,8 @@
 **How it showed.** A guest [followed a file's size](../followed-sizes.md), and never answered meta's notice of a new one. Every second it opened a new session
 that named the last as its predecessor. The write that had extended the file never returned. A guest could also claim that it had a file open to append, so that its owner could buffer no write.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A successor inherits the notice. Its five seconds for an answer began again, and so did its session's lease. Claims to append were not checked.
 
 **Fix.** The successor keeps the time of the first notice, and a guest cannot succeed a session whose answer is overdue. Its claim to append is ignored.

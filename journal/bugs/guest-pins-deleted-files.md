@@ -4,6 +4,8 @@
 
 **How it showed.** The client claimed the volume's first thousand inodes. Meta told it which existed, and a deleted file's space did not come back.
 
+**Found by.** An independent review of security.
+
 **Cause.** Meta does not filter the claims with which such a client joins.
 
 **Fix.** Such a client's claims are reported as lost, and make no hold, unless they are on the volume's root or on a directory on the way to its own volumes.

@@ -5,6 +5,8 @@
 **How it showed.** In a test of meta, a client with limited credentials opened all 25,000 of a volume's sessions for guests' mounts, and no other
 guest could join. Every limited client needs such a session to pass through volume 0. A reader could also hold every inode in each of its sessions.
 
+**Found by.** Not recorded.
+
 **Cause.** Sessions were counted only by class, and the limit on holds was only advice to clients.
 
 **Fix.** Meta counts guests' sessions and holds for each credentials file. One file may have three quarters of the sessions that others have left,

@@ -4,6 +4,8 @@
 
 **How it showed.** A host died with unsynced writes to a file. Another host's `fsync`, `rename` or `link` of that file gave `EIO`, although only a host that has itself failed should see errors.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Two rules conflict. Those calls [must cover every write that has returned](sync-ignores-other-hosts-writes.md), on any host, or fail. A buffered write that has returned is only in its host's memory,
 so after that host's death no call can make it durable. The call must then fail, or let a checkpoint with missing bytes pass for complete. Both rules hold only where no write is buffered.
 

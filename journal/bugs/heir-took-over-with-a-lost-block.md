@@ -5,6 +5,8 @@
 **How it showed.** A write changed part of a block that was corrupt on the middle member. The middle and the tail became heirs before the
 tail had the write, and the head was destroyed. The middle took over, and the whole block gave `EIO` for good, although the tail had it.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A replica that could get the rest of a block from nobody [staged it as corrupt](write-into-unreadable-block-destroyed-it.md) if it was no
 member. That was meant for joiners. An heir did it too, and then had the chunk's newest version.
 

@@ -5,6 +5,8 @@
 **How it showed.** On a mount that could not inspect its callers, a synced record went into a gap and was later overwritten, replaced
 another host's synced zeros, or lay past the end of a file that had been emptied.
 
+**Found by.** The outside check of the promises; the previous release's documents admitted part of it.
+
 **Cause.** A write that might be an append was let through if it replaced only zeros below the end of the highest gap, or nothing. That
 spared the writers of slices a refusal, but it was a guess.
 

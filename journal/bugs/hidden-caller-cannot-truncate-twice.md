@@ -5,6 +5,8 @@
 **How it showed.** One host appended to a log, and a process outside its mount's PID namespace emptied it with `truncate --size=0` after each record.
 Every second command failed with `EINTR`, and changed nothing. The previous release accepted them all.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** For a second after such a caller's truncate, the mount [does not rely on a raise](hidden-caller-races-with-a-refusal-or-a-truncate.md) of the remembered size, since
 the kernel may have yet to apply the truncate. So the old length was still a possible remembered size at the next `open`, and an `ftruncate` to it was [ambiguous](valid-calls-fail-with-no-fault.md).
 

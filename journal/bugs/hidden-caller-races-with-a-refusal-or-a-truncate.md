@@ -5,6 +5,8 @@
 **How it showed.** Both races were found by reading. An `RWF_APPEND` can land at a remembered size, if a plain write at that offset is refused at the
 same moment. `stat` can give an old size, if a hidden caller stalls in the kernel beside a truncate.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** A refusal clears its offset, so that the repeated write is accepted, and the mount cannot tell that write from the append. It also cannot
 see when a hidden caller has left the kernel, and so assumes a time limit.
 

@@ -5,6 +5,8 @@
 **How it showed.** A hidden caller stored to a mapping, and called `ftruncate` with the size that the file already had. That call, and every other host's use of the file, waited 60 s.
 So could an `ftruncate` to the remembered size beside another host's use. This came with [the lease for pages](../leased-pages.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel writes no page back during a truncate, so a drop is then waited for only briefly. The client knew of a truncate only while it was changing the size.
 But the mount first fetches the size for a hidden caller, and then may only set the modification time. Both can need the drop.
 

@@ -5,6 +5,8 @@
 **How it showed.** All three servers returned, and one drive hung. Up to half of the chains served nothing for as long as it hung, and the status
 advised starting servers that were up.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The manager keeps waiting to compare the hung replica, and never replaces it if it has taken the chain over.
 
 **Fix.** A hung drive counts as down. If it is the only member, an heir that works takes over. If no holder can prove that it has lost nothing, the chain

@@ -4,6 +4,8 @@
 
 **How it showed.** One drive hung on one of the last reads of its opening. All the server's other drives were evicted.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** The server read the drive's small files, and measured its space, under the lock that the heartbeat and every request need.
 The heartbeat could also hold the last reference to a failed drive, and then closed it.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A user mapped a local file with a path of 50 KB 8,000 times, and then read a file on the mount. The serving process grew by 392 MiB. Paths have no limit, so she could have had it killed for memory, with everyone's unsynced writes.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** An inspection read the caller's `/proc/PID/maps` whole, and each line there has a path. An inspection that has been given up goes on reading.
 
 **Fix.** The file is read one line at a time. Only the first 16 KiB of a line are kept.

@@ -5,6 +5,8 @@
 **How it showed.** One host punched a hole, and another wrote there at once. A mapping on the first host showed that write, then zeros just as the punch returned, and then the write again.
 `catena-test races --faults crash,upgrade --seed 628793` found it. A truncate did the same, and so did a `stat` or a `chmod` that found the file shorter. A store to such a page could have written the zeros back.
 
+**Found by.** `catena-test races`.
+
 **Cause.** After those answers the kernel zeroes part of a page by itself (`truncate_pagecache_range` and `truncate_pagecache`), and first waits for a read of that page.
 The lease had gone back by then, so the read brought the other host's later write.
 

@@ -5,6 +5,8 @@
 **How it showed.** A page fault was waiting for the drives when another host extended the file. All the mount's processes were then killed. The fault and a later `stat` hung, instead of failing.
 So did a new `catena mount` there, which begins with a `stat`. The previous release passes this test, since it does not [follow sizes](../followed-sizes.md).
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** To raise [the remembered size](../remembered-size.md), the kernel locks the file's last page, and no signal ends that wait. The waiting thread keeps `/dev/fuse` open, so the kernel never fails the read that has locked the page.
 A drop of pages waits in the same way.
 

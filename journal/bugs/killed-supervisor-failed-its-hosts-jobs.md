@@ -4,6 +4,8 @@
 
 **How it showed.** After SIGKILL of a mount's supervisor, open descriptors gave `ENOTCONN`, and unsynced writes were lost.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The serving process ended with its supervisor, which closed the last copy of `/dev/fuse`.
 
 **Fix.** The serving process keeps a copy of all that the supervisor holds. If the supervisor dies, it goes on serving, and starts a new one, which adopts it

@@ -4,6 +4,8 @@
 
 **How it showed.** Random calls on a shared file, some of them killed, ran while meta's leader was killed. Once, every descriptor of the file on one host gave `EIO`, although the host had been silent for only a second and had lost no write.
 
+**Found by.** A test that made random calls while meta's leader was killed.
+
 **Cause.** A killed write may still land, so its host gives the shared lease back and has the file fenced. It kept the lease in its own state until meta had answered. If the leader saved the release
 and died, the host claimed the lease from the next one, and heard that it had been revoked.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Two threads of one host were writing to a shared file while its chain was down. One was killed, and did not return until the chain did.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A killed write returns only once [it cannot overtake a later call](killed-writers-change-lands-late.md). For that, meta recalled every mode on the file, including
 that of the writer's own host. That host could not release its mode while the other write was in flight.
 

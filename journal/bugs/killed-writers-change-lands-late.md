@@ -5,6 +5,8 @@
 **How it showed.** A process was killed while its write to a shared file was held up by 0.1 s of packet loss. Its lock passed on, and the next holder wrote and synced.
 TCP then delivered the dead process's write. A large append landed late too, even if the next holder was on the same host.
 
+**Found by.** An independent review of the clients, and the outside check of the promises.
+
 **Cause.** An interrupted write or append returned at once, while its request was still in the network or with a background thread. Meta heard of it up to 250 ms later, and fenced the file only when somebody next asked for a lease.
 
 **Fix.** The call itself now waits, so that its process cannot exit before the change is harmless. That also covers a lock on another file, and a scheduler that starts a successor when the process has gone.

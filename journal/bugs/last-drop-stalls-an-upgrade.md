@@ -4,6 +4,8 @@
 
 **How it showed.** In chaos, a handover stopped all calls for 1.06 s, and the longest took 1.7 s. The limit is 1 s.
 
+**Found by.** `catena-test chaos`.
+
 **Cause.** Once it has stopped serving, the old process drops the mapped pages. The kernel stops a drop at each page that is being read, so the mount splits the range until it has gone around
 every such page. One page fault locks 32 pages, it takes about a millisecond to see that a drop has stopped, and the mount watched one drop at a time.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** When two members had lost their disks, the only documented way back was the last backup, although the third member had everything.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** etcd can be rebuilt from one member, but a member that was behind [would have been served](old-copy-of-etcd-was-served.md) without a
 warning.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A hidden caller appended 17 MiB with `io_submit` and `RWF_APPEND`, after another host had appended exactly 16 MiB. The call gave `EINTR`, but the file had gained its last 1 MiB.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel sent the second part only after the first had been refused, so the mount [took it for a new call](refused-long-append-leaves-a-part.md). Its offset was the file's size, so it passed.
 
 **Fix.** If the latest write filled its request and was refused, a write that begins where it ended is refused too, unless it has the bytes of a refused write and so repeats one.

@@ -5,6 +5,8 @@
 **How it showed.** Another host shortened a mapped file, and a thread that was short of a core called `fstat`. The other host then wrote the file back to its old length.
 A later store through the mapping was lost although `msync` succeeded, and `sendfile` stopped at the shorter size. The previous release does the same.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The caller of `stat` applies the reply itself, whenever it next runs. The kernel ignores the reply if the remembered size has been raised meanwhile.
 But the kernel still had the old length, so the raise changed nothing, and the file had no pages to drop. The smaller size was applied after the store, and cut the page.
 

@@ -5,6 +5,8 @@
 **How it showed.** A host with an unsynced overwrite was frozen during a restore. Another host then took a snapshot. When the first host woke, the
 bytes of the file and of the snapshot changed.
 
+**Found by.** An independent review of meta.
+
 **Cause.** A restored file was fenced only before its next write.
 
 **Fix.** Storage servers learn each volume's era from their grants, and refuse writes with an epoch of an earlier one. The restore waits until every

@@ -5,6 +5,8 @@
 **How it showed.** Monday's backup was restored and used, and then Tuesday's. The files in Tuesday's snapshot had other bytes, and were not listed as
 damaged.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Monday's tree did not know that the chunks were frozen, so writes patched and trimmed them.
 
 **Fix.** A restore freezes every chunk of the files that it restores. Until `catena restore finish`, no chunk of an earlier era is deleted.

@@ -5,6 +5,8 @@
 **How it showed.** A client that might write one volume, whose quota was 8 MiB, stored 128 MiB in chunks that no file named. It could have gone on until
 the drives were full, and every volume's writes failed.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** Meta enforces quotas, and counts only what clients commit. Storage servers knew nothing of them.
 
 **Fix.** Each drive counts its chunks by chain and volume, and heads report the counts in their heartbeats. Meta announces

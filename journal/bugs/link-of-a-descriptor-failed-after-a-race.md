@@ -5,6 +5,8 @@
 **How it showed.** `catena-test races` found it once, on a busy machine. One host removed a file's only name just as another host gave it a second.
 Later, `linkat` of a descriptor on the first host gave `ENOENT`.
 
+**Found by.** `catena-test races`.
+
 **Cause.** After a removal the kernel subtracts one from the link count that its lookup found, and it refuses to link a file whose count is zero. It
 usually fetches the attributes again first, but ignores the answer if they are dropped meanwhile. That last step is inferred: only the wrong count was
 reproduced.

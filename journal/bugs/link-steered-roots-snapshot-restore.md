@@ -5,6 +5,8 @@
 **How it showed.** Root restored a path in a user's snapshot, where one directory was her symbolic link into another user's snapshot. She
 got copies of his private files, and with `--replace` his live files were replaced by old ones.
 
+**Found by.** An independent review of security.
+
 **Cause.** The command resolved every link in the source and the destination first. Its careful opens saw only the result. `snapshot
 create`, `delete` and `schedule` followed links too.
 

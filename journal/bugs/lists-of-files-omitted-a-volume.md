@@ -5,6 +5,8 @@
 **How it showed.** With one volume's meta servers down, `catena abandon` said that no file had data on the lost chains, and `catena status
 --lost-files` printed nothing and succeeded.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The commands asked the volumes whose meta servers had announced themselves in the last 10 s.
 
 **Fix.** The status lists every volume on record. `--lost-files` and `catena quota` fail if one cannot be asked, `abandon` says that it cannot name

@@ -4,6 +4,8 @@
 
 **How it showed.** Two processes each locked one byte, and waited for the other's for ever.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** Meta did not track who waits for whom.
 
 **Fix.** When a process's waiting call arrives, meta follows the other processes' parked calls, and refuses the call if they lead back to it.

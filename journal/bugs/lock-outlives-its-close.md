@@ -5,6 +5,8 @@
 **How it showed.** Just after the holder's `close` had returned, `flock(LOCK_NB)` was refused: in a third of the tries on another host, and in 3% on
 the same one. xfstests' generic/478 failed for this reason.
 
+**Found by.** An independent review of the mount; the previous release's documents already admitted it.
+
 **Cause.** The lock is released at FUSE's `RELEASE`, which the kernel sends in the background. The `FLUSH` that `close` does wait for does not say whether it is the last.
 
 **Fix.** Before meta refuses a lock or reports a conflict, it asks the holder's mount. If a descriptor with locks was flushed in the last second, the mount waits out that second for a `RELEASE`.

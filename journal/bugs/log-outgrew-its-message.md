@@ -5,6 +5,8 @@
 **How it showed.** Hosts appended large records to a shared file, with pauses of over a second. After about 157,000 bursts, or 660 GB, every append
 had succeeded, but no host could open the file: the grant was over 32 MiB.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Each pause ended the write epoch, so each burst began a run with its own generation and its own stripe of 64 chains. Meta limited only the
 number of runs, and only for owners.
 

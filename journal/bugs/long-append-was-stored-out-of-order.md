@@ -4,6 +4,8 @@
 
 **How it showed.** An `io_submit` of 48 MiB on a descriptor with `O_APPEND` succeeded, but its pieces of 16 MiB were in the file in any order. Other such calls gave `EOPNOTSUPP`. One host was enough.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel sends all the parts of an asynchronous call at once, and threads of the mount serve them side by side. Each was put at the end of the file when its thread got there.
 
 **Fix.** A request that may be an append, and begins where a long unanswered one ends, waits for that one's answer (`mount/src/kernel/write_parts.rs`). The mount finds the parts in a visible caller's memory,

@@ -5,6 +5,8 @@
 **How it showed.** With the request size of kernels before Linux 6.13, 20 appends of 3 MiB were stored in 49 pieces, and half of the reads of one
 chunk mixed two writes. On later kernels the same happens to calls of over 16 MiB.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The kernel splits a long call into requests, and the mount serves each alone. It only logged a warning about a small request size.
 
 **Fix.** A mount refuses to start if its kernel would split calls of up to 16 MiB, unless the operator sets `allow-split-calls`.

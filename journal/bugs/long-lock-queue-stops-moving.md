@@ -4,6 +4,8 @@
 
 **How it showed.** Each of 2,000 threads on one mount unlocked as soon as it had the `flock`. After 30 s only a handful had had their turn.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Every waiter asks meta again each second, or at once beyond 512 of them. Each request takes the inode's lock and rebuilds the recovery
 records of all the waiters.
 

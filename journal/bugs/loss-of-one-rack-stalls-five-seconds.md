@@ -4,6 +4,8 @@
 
 **How it showed.** With 12 servers in three failure domains, overwrites waited 5 s when one domain died.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The manager postpones evictions when over a quarter of the servers are silent, which one rack of three always is.
 
 **Fix.** Evictions are not postponed when all the silent servers are in one failure domain.

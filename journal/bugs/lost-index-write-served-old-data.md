@@ -5,6 +5,8 @@
 **How it showed.** In a power cut one drive lost one page of its last checkpoint. It rejoined and served old data, and one more
 write spread that to the other two drives. With other pages lost, the server panicked at every start.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** A sector's checksum covers its place but not its age, and the B-tree often writes a page where an earlier version of it
 was. The tree's own checksums, which each parent holds for its children, were never verified.
 

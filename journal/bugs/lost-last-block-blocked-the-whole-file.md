@@ -5,6 +5,8 @@
 **How it showed.** A block was corrupt on every drive. After a truncate into that block, or into a frozen chunk above it, every write to the file gave `EIO`,
 and so did every snapshot of its tree. If a writer had died with unsynced bytes in that block, no byte of the file could be read.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta trims a dirty tail before the file gets a writer, and after a lost writer also before it gets a reader. The trim needs the block in which the file ends,
 and the copy of a frozen chunk needs all its blocks. So the repair failed each time, and failed the calls that waited for it.
 

@@ -5,6 +5,8 @@
 **How it showed.** A client that may write only one volume committed a file of one byte with 2^41 chunks. `catena fsck` aborted for lack of memory.
 After the file was deleted, meta deleted those chunks without end, also once the client was revoked.
 
+**Found by.** An independent review of security.
+
 **Cause.** Meta does not compare a commit's layout with the file's size or the cluster's capacity.
 
 **Fix.** Meta cannot tell a made-up layout from a real one, and a refused commit would lose writes. So nothing now costs time or memory for each

@@ -19,6 +19,8 @@ Beside twelve sequential writers, a direct read of that disk took 13 ms and not 
 The hedges were reproduced with four copies of that test at a nice value of 12, beside twelve busy loops on two cores. In 20 runs it counted up to 61, with a median of about 12.
 With the fix it counted at most 10. The cost: for up to 2 s after a slow handshake, a read that the budget cannot hedge may wait 0.5 s for a frozen server, and not 0.15 s.
 
+**Found by.** A run of `make test` on two cores.
+
 **Later runs** failed with no wrong answer, and each time something in the test's own processes was late. Chaos counted mapped calls as hung. The manager's status did not arrive within 3 s.
 Three conformance checks reached their limit of 600 s. In the races, a mount went unheard for longer than its lease, and gave `EIO`.
 

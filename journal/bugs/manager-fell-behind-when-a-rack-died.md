@@ -5,6 +5,8 @@
 **How it showed.** In `catena-test fleet` at full size, a rack died. The manager went on granting leases, but a request for the chain table got no answer in 30 s,
 and a meta server logged that it was waiting for a manager. It happened once. The previous release has the same queue, and passed one run on that machine.
 
+**Found by.** `catena-test fleet`.
+
 **Cause.** Every request but a heartbeat waited in one queue, which passes about one request for each turn of the scheduler. On a busy manager the turns are long.
 After a rack's death, each of 3,000 hosts reports the dead servers every second, whether or not its last report was answered. Each page of the table also waited
 for the whole queue, one page after another. This cause is inferred from the logs and the code. On a starved machine, we then measured 1,370 requests in that queue, and waits of 0.45 s.

@@ -4,6 +4,8 @@
 
 **How it showed.** With three of eight drives hung, overwrites waited for as long as the third hung, although its chains had two healthy members.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The manager takes at most a quarter of the drives out of use, in case the fault is a shared one.
 
 **Fix.** That limit does not apply to a drive that has finished nothing for ten seconds, and fails a trial against working peers.

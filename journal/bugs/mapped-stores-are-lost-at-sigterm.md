@@ -5,6 +5,8 @@
 **How it showed.** The mount got SIGTERM, made its buffered writes durable, and exited with success. Stores that had not been synced were
 gone.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The mount unmounts and exits without making the kernel write its modified pages back.
 
 **Fix.** Before its last flush, the mount refuses further page reads, and has the kernel write back and drop the pages of the files that are

@@ -5,6 +5,8 @@
 **How it showed.** With every drive full, a load gave `SIGBUS` and `sendfile` gave `ENOSPC`, if the file had just changed and was open for writing on that
 host. This came with [the lease for pages](../leased-pages.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The pages of such a file are read under ownership. An owner needs the file's last chunk trimmed or copied, for which there was no room.
 
 **Fix.** After `ENOSPC` or `EDQUOT`, pages are read under a cached lease for 5 s.

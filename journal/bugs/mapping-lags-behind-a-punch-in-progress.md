@@ -5,6 +5,8 @@
 **How it showed.** One thread punched a hole. Before that call returned, a second thread on the same host read zeros there with `read`, and
 then loaded the old bytes through a mapping. `catena-test races` found it.
 
+**Found by.** `catena-test races`.
+
 **Cause.** The pages were dropped only at the end of the punch. A write had the same flaw, if a page was read again after the kernel's own
 drop.
 

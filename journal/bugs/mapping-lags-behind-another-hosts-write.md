@@ -4,6 +4,8 @@
 
 **How it showed.** With no fault, they gave old bytes for about a second after another host's `fsync` had returned.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** The kernel may cache pages under a shared lease. The mount drops them once a second, and no recall waits for that.
 
 **Fix.** The kernel reads a page only under a cached or owned lease, which goes back only once the pages have been written back and dropped.

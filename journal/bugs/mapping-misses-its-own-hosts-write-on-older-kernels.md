@@ -4,6 +4,8 @@
 
 **How it showed.** It was found by reading the kernel's source. The page stays stale until a `stat` or an `open`.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** Those kernels drop a page only before a direct write. A page fault between that drop and the write reads the old bytes again, and
 no lease ends to drop them.
 

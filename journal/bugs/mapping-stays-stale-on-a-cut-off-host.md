@@ -5,6 +5,8 @@
 **How it showed.** Long after the host's lease had ended, and another host had overwritten and synced the file, a mapping still gave the old
 bytes.
 
+**Found by.** An independent review of the mount; the previous release's documents already admitted it.
+
 **Cause.** There are three. The drop of a file's pages waits behind the write-back of a modified page. After a crash, the new serving
 process drops pages only once it has reached the cluster. While the serving process is frozen, nothing watches its lease.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Meta servers are upgraded before storage servers. One that started with no leader beside it then stalled calls for 5 s more, and logged `waiting for storage servers`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The previous release refuses the request for its positions. Meta took that for silence, and gave the servers [time to answer](new-manager-ends-metas-wait-for-witnesses.md).
 
 **Fix.** The refusal counts as an answer. It is an incomplete one, so the leader goes on asking.

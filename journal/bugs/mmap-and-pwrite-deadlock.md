@@ -4,6 +4,8 @@
 
 **How it showed.** One thread wrote from memory that was not resident, while another mapped the file. The process hung until SIGKILL.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** It is a bug of the kernel's, which the mount opted into with `FOPEN_PARALLEL_DIRECT_WRITES`. `mmap` holds the memory map's lock and waits
 for parallel writes, which need that lock to pin their buffers.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** `catena remount` failed with `syncfs cannot change while mounted`, although no setting had changed. The old process went on serving. This was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** When `--syncfs` became the default, its field was removed from the options that a serving process reports. The running supervisor still compared it, and took its absence for false.
 
 **Fix.** The field is back, and is true if the flag was given.

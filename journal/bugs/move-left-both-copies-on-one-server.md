@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, a copy was moving between two drives of one server when the chain's other two members went down. The move finished, and the chain took writes
 on those two drives. The server was then destroyed, and the chain was lost although the other two returned.
 
+**Found by.** The simulator.
+
 **Cause.** A joiner may share a failure domain with the member that it replaces. When other members left, both stayed, counted as two copies, and ended the others' time as heirs.
 
 **Fix.** Such a joiner is dropped once the chain is short of a member. If it has just become a member, the outgoing one leaves together with those that failed.

@@ -5,6 +5,8 @@
 **How it showed.** A drive was pulled from a running server and listed in another. The manager refused that second server, with all its drives, for as
 long as the first one ran.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The manager counts a drive as in use although its old server reports it as failed.
 
 **Fix.** A server is no rival for a drive that it reports as failed: that target never serves again. A table restore, too, gives the drive to the

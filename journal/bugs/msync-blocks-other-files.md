@@ -5,6 +5,8 @@
 **How it showed.** An `msync` of 600 scattered pages waited for a chain that was down. Page faults in other files, and the release of an
 `flock` at `close`, then waited too, although they needed no chunk.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** Write-backs, read-ahead and `RELEASE` share one queue in the kernel, of which 256 requests run at a time. One file's write-backs
 take them all.
 

@@ -5,6 +5,8 @@
 **How it showed.** A host had a log to itself, appended, and died. Another host opened the log with `O_APPEND`. Its `fsync` succeeded, and the records were gone.
 The same could happen to a descriptor that had been open all along, if the meta leader died too, and either the appender was silent during the failover or the format level was below 4.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A descriptor that appends ignored lost appends unless meta knew of an appender at the time of the loss. That spared a restarted job an error, but a sync must cover every write that has returned, or fail.
 
 **Fix.** The exception is gone. Such a descriptor reports and clears a loss as any other does. Owners no longer tell appends from other writes.

@@ -5,6 +5,8 @@
 **How it showed.** etcd had lost its last write in a power cut, and both servers that [knew of that write](old-copy-of-etcd-was-served.md) were still down. Meta was waiting for them.
 The managers restarted, and meta led from the old copy. It did so too if the server that had returned lost power again.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta waited for the servers that the status listed under its unproven chains. That list is for the operator, and has a chain only once the manager has decided on it
 and a copy is up. A new manager does not yet count a silent server as down, so for about 4 s it listed no chain.
 

@@ -6,6 +6,8 @@
 gave `SIGBUS`. While such a leader had a new standby, `catena backup` waited a minute and failed with "none of ... is the leader".
 No release had these bugs: they came with [leased pages](../leased-pages.md) and [the chunks that are kept for backups](append-after-a-backup-lost-older-bytes.md).
 
+**Found by.** A rolling upgrade of a lab under load.
+
 **Cause.** Both callers waited for `Unsupported` and then fell back. The mount's fallback looked for a kind of request that it no longer
 sent. The backup never saw the error, because the search for a leader goes on while any server says that it is a standby.
 

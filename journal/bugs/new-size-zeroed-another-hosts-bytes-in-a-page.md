@@ -6,6 +6,8 @@
 The page then showed zeros from the old end of the file on, and a store to it wrote those zeros back. With `ftruncate` or `chmod`, the zeros
 showed only for a moment. `catena-test races` found this about once in six minutes.
 
+**Found by.** `catena-test races`.
+
 **Cause.** When the answer to one of those calls raises the remembered size, newer kernels zero the last page from the old size on. The kernel
 first waits for a read of that page, so it zeroed the bytes that the read had just brought.
 

@@ -5,6 +5,8 @@
 **How it showed.** An asynchronous or hidden write with `RWF_NOAPPEND`, on a descriptor with `O_APPEND`, succeeded, but its bytes were at
 the end of the file.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** FUSE omits the flag, and the mount took every write on such a descriptor for an append unless it found the caller's request. An `io_submit` that has returned cannot be found.
 
 **Fix.** Control blocks and rings are inspected as for `RWF_APPEND`. If a visible caller's request is not found, the write is an append only if the process has no ring of either kind, and waits in a call without the flag.

@@ -6,6 +6,8 @@
 corrupt on both other members. After the third returned, reads gave the old bytes with no error. No release had this bug: it came with
 [the fix that keeps a joiner's good blocks](resync-overwrote-good-blocks.md).
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A block of another version was taken if it had the right checksum and the chunk's history did not show a change. But such a
 record adds nothing to its block's CRC, whatever it holds, and a whole overwrite, a truncation or 32 more writes erased the history.
 

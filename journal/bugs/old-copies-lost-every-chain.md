@@ -4,6 +4,8 @@
 
 **How it showed.** All drives lost the last 0.3 s of their writes in a power cut. Every chain was then unavailable for good, including those that had taken no write. Putting the real drives back, after snapshots had been attached by mistake, did not help.
 
+**Found by.** An independent review of the control plane, and the outside check of the promises.
+
 **Cause.** A drive that opens with a lower commit sequence than the manager has heard is an old copy. Old copies were removed from their chains even if nothing else was left, and nothing could give a member to a chain that had none.
 
 **Fix.** An old copy stays on record as a former holder. If no better holder is up, the status asks for `catena trust`, which lets the best one take over, compares the others with it, and raises the warning that writes may have been lost.

@@ -5,6 +5,8 @@
 **How it showed.** etcd lost its last change in a power cut that also hit the meta servers, the hosts and the two servers that [had recorded the change](old-copy-of-etcd-was-served.md).
 The other servers kept running, so the chains served. Meta led from the old copy. It refuses the store when a witness returns, but until then a synced file can be missing or short.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta waits for absent servers only while their chains do. The other drives learn of a change up to two seconds later.
 
 **Fix.** In part. Three servers now record each change, so the loss of any two leaves a witness. The bug remains if all three are away, or if both are when a third was down or took over 20 ms.

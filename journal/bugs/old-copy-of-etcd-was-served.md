@@ -5,6 +5,8 @@
 **How it showed.** etcd came back from a power cut as it had been 15 s earlier. The status said `healthy`. Synced files were gone, the sweep deleted
 their chunks, and a descriptor of a lost file read another user's new file, which had been given its inode number.
 
+**Found by.** An independent review of the control plane, and the outside check of the promises; the previous release's documents admitted part of it.
+
 **Cause.** Meta compared its log with a revision that the manager kept, in the same etcd, so both went back together. The drives remembered only the
 chain table's revision, which moves only when a chain changes.
 

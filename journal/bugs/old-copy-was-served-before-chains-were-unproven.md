@@ -5,6 +5,8 @@
 **How it showed.** etcd lost its last change in a power cut. Six of eight storage servers returned within a second of each other, and the two
 [witnesses of that change](old-copy-of-etcd-was-served.md) stayed down. Meta did not wait for them, and led the volume without the change.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta waited only once a chain was unproven, or while most servers were silent. The manager decides on a chain 2 s after the last of its holders
 has returned, and meta could ask before that.
 

@@ -5,6 +5,8 @@
 **How it showed.** After another host's `chmod 700` of a directory had returned, a user could still open a file in it through a descriptor of the
 directory, in about 1% of the tries. By reading, `access` can likewise use a mapped file's old mode at the start of a burst of writes.
 
+**Found by.** An independent review of the mount; the previous release's documents admitted part of it.
+
 **Cause.** The kernel ignores a reply with attributes if it has applied another since it asked, even an older one. Regular files get a new FUSE node
 for this reason, but directories do not.
 

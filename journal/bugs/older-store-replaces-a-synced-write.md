@@ -5,6 +5,8 @@
 **How it showed.** Two hosts had stored to their mappings of a file that had not changed for 30 s. One of them then wrote over the other's store, or punched a hole there, and synced.
 The file ended up with the older store, or the other host's `fsync` gave `EIO`. It happened in up to half of the tries, with no fault, and even after the other host's `munmap`. It came with [the lease for pages](../leased-pages.md).
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A host with stores gets the file ahead of the calls that wait, and so does a truncate under modified pages. Of two such hosts one must be first.
 It then used that ownership for its later calls too, although the other host's stores were still to be applied. Only reads waited.
 

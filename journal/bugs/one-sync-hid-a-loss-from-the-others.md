@@ -4,6 +4,8 @@
 
 **How it showed.** Several hosts had a checkpoint open, and one died with unsynced writes. The first `fsync` on any host gave `EIO`. Every other one succeeded, including that of the host that then published the file.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Meta forgot a loss at its first report, whoever got that report. Linux reports a failed write-back to every descriptor that was open.
 
 **Fix.** Meta remembers the latest loss that has been reported, and a descriptor remembers that value from its `open`. Its `fsync` fails once if the value has risen. The first report recalls the file's names leases, so that a later `open` knows of it.

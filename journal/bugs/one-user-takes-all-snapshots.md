@@ -4,6 +4,8 @@
 
 **How it showed.** In ten seconds a user took 4,096 snapshots of empty directories. Root's snapshots, and every schedule's, then failed.
 
+**Found by.** An independent review of security; the previous release's documents already admitted it.
+
 **Cause.** The limit is counted only for the whole volume.
 
 **Fix.** A sixteenth of a volume's snapshots and schedules is kept for root. Of the rest, the directories of any other owner may have as many as are

@@ -5,6 +5,8 @@
 **How it showed.** Two members were down until the chain was rebuilt from the third, which had one bad bit. When they returned,
 the manager had them discard their copies. The block gave `EIO` for good.
 
+**Found by.** Independent reviews of the control plane and of the drives and chains.
+
 **Cause.** A copy with lost blocks counted as a full copy, servers forgot lost blocks at a restart, and a repair asked only
 members.
 

@@ -5,6 +5,8 @@
 **How it showed.** A coordinator kept a checkpoint open while a rank died with unsynced writes. Another host's `fsync` reported that, and so cleared the file's error.
 The coordinator's `fsync` and `rename` then succeeded if its mount had been upgraded or had crashed meanwhile. So did those of a Python file that read through the proxy, or that a child had inherited.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A handle reports every loss that is later than the one it knew of when it was opened. A successor did not get that number, and assumed that the handle knew of all.
 A Python file synced through a new handle, which did too.
 

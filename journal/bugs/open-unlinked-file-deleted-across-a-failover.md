@@ -5,6 +5,8 @@
 **How it showed.** A process had an unlinked file open. Its host was cut off for 18 s, and the meta leader failed meanwhile. No other host touched the
 file, yet its chunks were deleted, and every read gave `EIO`.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Holds are only in the leader's memory. A session that expired kept the unlinked files that the leader knew it to hold, and a new leader
 knows of none until the session has joined.
 

@@ -5,6 +5,8 @@
 **How it showed.** A review found it, and a test of meta showed it. Meta refuses an owner's last commit, as it does when the layout is too large, while another of the owner's threads
 is asking for the lease. The owner drops its writes, and another host's `fsync` or rename of the file then succeeded. The owner's own calls failed, as they should.
 
+**Found by.** A review; whose is not recorded.
+
 **Cause.** The second grant made the release that reported the loss look out of date, so meta only fenced the file. The owner's next release was an ordinary one.
 
 **Fix.** Meta records the dropped writes even if it does not take the lease back.

@@ -4,6 +4,8 @@
 
 **How it showed.** A program wrote four bytes, and then allocated 2 MiB. Its `fstat` counted one block, and other hosts counted 2 MiB.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A file's last chunk counts up to the size. A host that owns the file keeps that count itself, and updated it for writes, but not when `fallocate` or `ftruncate` made the file longer.
 No [preallocation](stat-ignored-preallocated-space.md) made up for it, since the growth had used that up.
 

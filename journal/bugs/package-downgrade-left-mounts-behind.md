@@ -4,6 +4,8 @@
 
 **How it showed.** Installing the previous release's package succeeded with no warning, and every writable mount went on running this release. This was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The package that is being installed moves the mounts, and the previous release's `catena remount --all` does not find those of the type `fuseblk.catena`.
 
 **Fix.** This release's `prerm` keeps its program in `/usr/lib/catena`. If the program that replaces it has no `--syncfs`, `postrm` moves the mounts with the kept one, and then removes it.

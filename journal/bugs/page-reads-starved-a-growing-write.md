@@ -4,6 +4,8 @@
 
 **How it showed.** One host called `sendfile` on a file in a loop. On another, a `pwrite` of 100 bytes past the end took up to 12 s, with no fault.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The contended file was shared, so the write needed a shared lease and then a reservation. The next page read recalled the lease between those
 two calls, and meta refuses a reservation under a recalled lease. The write started again, until it happened to win the race.
 

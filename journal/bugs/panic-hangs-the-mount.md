@@ -5,6 +5,8 @@
 **How it showed.** The serving process aborted while one of its threads waited in the kernel for a page. No successor started, and SIGKILL did not
 help.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** For a signal that dumps core, the kernel first waits for all other threads to stop. The waiting thread needs the successor, which the
 supervisor starts only once the process is seen to be dying.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** All drives were full. A punch into a frozen chunk gave `ENOTCONN`, which says that the mount has been killed.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Another write to the file had failed, which cancels the owner's sends. Placing the chunk's copy reported that as a shutdown.
 
 **Fix.** It gives `EIO`.

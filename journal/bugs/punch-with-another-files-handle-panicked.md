@@ -4,6 +4,8 @@
 
 **How it showed.** The `fuse` target of `make fuzz` panicked after 4,288 inputs, when a count of lease keepers fell below zero.
 
+**Found by.** The fuzzer's `fuse` target.
+
 **Cause.** A `FALLOCATE` request names its file twice: by its node and by its handle. The keeper was made for the node, counted on the handle's file, and later subtracted from the node's.
 No kernel sends a request in which the two differ.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A host wrote across the end of a file, punched a hole in the same chunk, and crashed. Other hosts read the punched bytes again.
 
+**Found by.** Independent reviews of the clients and of meta.
+
 **Cause.** The write had moved the chunk to a copy that was not committed, and the punch changed only that copy. A punch was followed by a commit only in files with frozen chunks.
 
 **Fix.** Every punch inside the file ends with a commit.

@@ -4,6 +4,8 @@
 
 **How it showed.** A program wrote 32 MiB under a quota of 40 MiB, and punched out 28 MiB. The drives freed that space, but `du` still counted it, and a new file of 32 MiB gave `EDQUOT`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A punch emptied each chunk on its chain, and left it bound. Meta counts bound chunks.
 
 **Fix.** The owner remembers the chunks that a punch has emptied, until they are written or preallocated again. The commit that ends its ownership names them, and meta unbinds them.

@@ -5,6 +5,8 @@
 **How it showed.** A process mapped a file through a mount, and wrote a part of the mapping to that file with the package. The
 write never returned, and `stat` of the file hung on every host. A read into the mapping did the same.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The client touched the caller's memory while it held the file's lock. The page fault made meta recall the package's
 lease, and the recall needed that lock.
 

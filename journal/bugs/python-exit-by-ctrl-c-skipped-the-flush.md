@@ -5,6 +5,8 @@
 **How it showed.** A process ended with an uncaught `KeyboardInterrupt`. A file that a daemon thread had open lost its writes, and
 other hosts waited 10 s for it.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** CPython then finalises and kills itself with SIGINT, so the C library's `atexit` handlers never run.
 
 **Fix.** The handler is registered with `Py_AtExit` too.

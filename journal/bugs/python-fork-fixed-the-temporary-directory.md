@@ -4,6 +4,8 @@
 
 **How it showed.** A program imported the package and forked, and the child set `TMPDIR`. Python's `tempfile` ignored that, so the child could not have [a read proxy of its own](../../docs/python.md) either. No release has had this.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** To keep [a child from hanging](python-child-hung-in-its-first-read.md), the package searched for the temporary directory before each fork. Python remembers what the first search finds.
 
 **Fix.** The package searches for nothing at a fork. It gives the child a new lock for the search.

@@ -4,6 +4,8 @@
 
 **How it showed.** A worker with `fsspec.filesystem("catena", read_proxy=False)` started a read proxy.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The name was missing from the list of settings that are passed on, and fsspec accepts unknown options silently.
 
 **Fix.** It is passed on.

@@ -4,6 +4,8 @@
 
 **How it showed.** The copy of a file with mode 0600 had mode 0644 for a moment. A user who opened it then could read all that was copied afterwards.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** fsspec's `mv` created the copy with the usual mode, and narrowed it in a second call.
 
 **Fix.** The copy is created with mode 0600, and gets the original's mode once it is complete.

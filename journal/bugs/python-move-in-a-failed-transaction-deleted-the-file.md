@@ -5,6 +5,8 @@
 **How it showed.** Inside `with fs.transaction:`, `fs.mv` moved a file to another volume, and a later step raised. The source was
 deleted and the copy discarded.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The copy was opened as a part of the transaction, but the source was removed at once. The move also removed the
 source's whole tree, including any file that had appeared after the listing.
 

@@ -5,6 +5,8 @@
 **How it showed.** A file went from `step 99` to `step 100` in one write, and a reader got `step 10`. `cat_file` and `cat_ranges`
 did the same.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** They asked for the size, and then read that many bytes.
 
 **Fix.** They ask for more than the size, since only a short read proves where the file ends, and repeat a read that comes back

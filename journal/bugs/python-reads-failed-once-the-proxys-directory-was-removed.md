@@ -5,6 +5,8 @@
 **How it showed.** After a cleaner had removed `$TMPDIR/catena-UID`, every read that needed a new connection raised
 `ConnectionRefusedError`.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The directory was made only before the first connection, and only that connection could fall back on the cluster.
 
 **Fix.** The directory is made and checked whenever a proxy is started. If no proxy can be started, any call connects directly,

@@ -5,6 +5,8 @@
 **How it showed.** A process wrote a file with `catena.Client()`, renamed it through fsspec, and was killed. The file had its final name and no
 contents.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** Each `Client` has a session of its own, and a rename made only its own session's writes durable.
 
 **Fix.** [Meta now makes a rename cover every client's writes](sync-ignores-other-hosts-writes.md), or fail.

@@ -4,6 +4,8 @@
 
 **How it showed.** Another host renamed a directory of 300 files during `Client.scan`, which returned 105 of them and no error. fsspec's `ls(detail=True)`, `find` and `glob` use that call.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** It asked for each entry's attributes by its whole path, and took `ENOENT` for the removal of that entry.
 
 **Fix.** It looks each name up in the directory that it has listed.

@@ -7,6 +7,8 @@
 - A program installed a handler for SIGTERM, and later put back the one that Python said it had replaced. SIGTERM then killed it outright.
 - A `Client` that connected while the others were being closed took writes, which nothing saved.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Python does not know of the package's handler, so it reports and restores the default. The clients to close were listed once, when the signal came.
 
 **Fix.** Each write installs the handler again if it finds the default. A client that connects once the process is ending closes itself, and its call does not return.

@@ -5,6 +5,8 @@
 **How it showed.** A worker opened a file for reading, then for writing, wrote, and called `fsync` on the first file. The call
 returned, the process was killed, and the write was gone.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The package assumed that a process which reads through the proxy has written nothing. But a file keeps its proxy handle
 after its process has connected directly.
 

@@ -5,6 +5,8 @@
 **How it showed.** Four threads ran `for line in file` on one file. About a seventh of the lines were missed, more were repeated,
 and some were split.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The iterator read and moved the file's position without the file's lock.
 
 **Fix.** All iterators take their lines from one shared block, under the lock.

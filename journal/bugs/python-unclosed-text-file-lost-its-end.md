@@ -5,6 +5,8 @@
 **How it showed.** A program wrote to a file in text mode, and ended without closing it. It exited with status 0 and no message, and the file was empty.
 That took only a function as `sys.excepthook`, or one of the program's classes in `typing.List[...]`. The same program saved its text through a mount.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Python's text files and buffers flush in their finalisers. If anything keeps the program's globals alive, those run after the interpreter has emptied
 the package's modules. The write then raised a `TypeError`, which finalisers ignore. Python's own files need no module.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With no snapshot left in the volume, overwriting one byte gave `EDQUOT`, and so did a truncate that would have freed space.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Chunks stay frozen for ever, and the copy of a frozen chunk was charged even if nothing kept the original.
 
 **Fix.** A request for quota says how much of it is for copies. Meta charges for them only if the file is in a snapshot, has a preserved version, or may share chunks with a restored file.

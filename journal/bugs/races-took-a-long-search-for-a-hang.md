@@ -5,6 +5,8 @@
 **How it showed.** On an overloaded machine, a test build of `catena-test races` once ended with "a call hangs", in a run without faults. The logs showed nothing.
 Three other runs ended over two minutes late, and each had rounds with too many orders to search.
 
+**Found by.** A run of `catena-test races` that failed.
+
 **Cause.** The test's. Its limit of 180 s covered both a round's calls and the search for an order that explains them. That search is bounded by its steps, not by time.
 In two late runs that we inspected, no call was in a mount, and a thread was still searching. The run that failed was not inspected, so its cause is inferred.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** One thread of a process took an `fcntl` lock while another unlocked the same range. After the next meta failover, the process's descriptors of that file gave `EIO`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The client forgets a range before it sends the unlock, and records a lock after the reply. If meta took the lock first and then the unlock, the client kept a record of a lock that did not exist.
 It claimed that lock from the next leader, and concluded that it had been lost.
 

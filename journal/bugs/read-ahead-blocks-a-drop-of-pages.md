@@ -5,6 +5,8 @@
 **How it showed.** A program called `madvise(MADV_WILLNEED)` for a few thousand records of a mapping while another host wrote the file. Its page
 faults never returned, and its pages stayed stale. This came with [the lease for pages](../leased-pages.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Page reads wait for a drop, and they filled the kernel's queue of background requests. The kernel then locked a page whose read it could not
 send, and the drop waited for that page.
 

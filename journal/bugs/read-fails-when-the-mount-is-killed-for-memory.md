@@ -4,6 +4,8 @@
 
 **How it showed.** A read that was in flight failed, where it should be served again by the new process.
 
+**Found by.** An independent review of the mount; the previous release's documents already admitted it.
+
 **Cause.** The kernel takes a request off its list before it copies the reply. If the OOM killer has already freed the reply's memory, the copy fails
 and ends the request.
 

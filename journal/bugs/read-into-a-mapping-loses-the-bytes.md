@@ -5,6 +5,8 @@
 **How it showed.** `file.readinto(memmap[a:b])` returned the full count, `msync` succeeded, and the file had zeros. A `stat` of the target
 on the same host was enough.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The kernel pins a read's buffer, and copies the reply into those pages later. `invalidate_inode_pages2` takes even a pinned page
 out of the file. The mount had pages dropped at every `open`, and at every change of the modification time. Another host's use of the file
 still drops them, and so does another `mmap` on this host.

@@ -4,6 +4,8 @@
 
 **How it showed.** A read that took 0.3 s never returned while another host ran `touch` on the file ten times a second, or while a process on its own host appended with `echo >>` as often.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** Each of those calls ends the reader's lease. The lease waited 50 ms for reads in progress, and a read whose lease had ended started again, with no limit.
 
 **Fix.** When a read starts again, the lease waits for it for up to twice as long as its last attempt took. The wait is at most 4 s for the second attempt, and that limit doubles with each further one, so a read that is stuck on a dead chain still holds up nobody for long.

@@ -5,6 +5,8 @@
 **How it showed.** Chaos missed its limit of 3 s on stalls, most often in a plain `read` of a file that other hosts had mapped. Such reads took up to 3.7 s with no fault,
 and added that to each failover. With three hosts storing to a mapping, a fourth host's read past the end of the file never returned.
 
+**Found by.** `catena-test chaos`.
+
 **Cause.** A read of a contended file gets a shared lease. If it meets a hole or the end of the file, it must then ask meta again, and meta answers only if the lease has not been recalled.
 [Hosts that map a file take turns to own it](../leased-pages.md), so the next of them was always waiting, and the recall left meta together with the grant. The read started again, for ever.
 Each recall also waited 50 ms for that read, which was waiting for the recall.

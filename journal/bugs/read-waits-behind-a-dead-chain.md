@@ -5,6 +5,8 @@
 **How it showed.** While large reads waited for a chain, a read of another file was delayed for two seconds by meta. It then waited until the chain
 returned.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** A slow read gives up its memory, and queues for the 32 MiB that stalled reads share. Two reads of the dead chain hold that for ever.
 
 **Fix.** A stalled read that finds those 32 MiB in use takes turns with the other such reads, in 16 MiB more. A turn lasts half a second while a newly stalled read waits, and otherwise half a second longer in each round, so a read that is merely slow finishes too.

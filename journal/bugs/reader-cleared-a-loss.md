@@ -5,6 +5,8 @@
 **How it showed.** A mount crashed with a checkpoint's writes in its buffer. Another user opened the file to read, and called `fsync`, which gave `EIO`.
 The writer's `rename` then succeeded, and published an empty checkpoint.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The first sync that reported dropped writes cleared them, whoever had made it.
 
 **Fix.** A sync clears the error only if its descriptor can write, or its user owns the file or may write it. The descriptor alone would not do, because `sync FILE` opens

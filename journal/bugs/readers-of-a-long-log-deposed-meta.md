@@ -6,6 +6,8 @@
 runs, and 13 s if it had 30,000. A log that is appended to in bursts can have 10,000 after three days. Meta answers such calls without releasing its
 lock, and the hosts would have asked the next leader together again.
 
+**Found by.** A measurement; who made it is not recorded.
+
 **Cause.** Two fixes met. Meta [compacts a large layout](log-outgrew-its-message.md) for each grant, which takes five times as long as copying it. And a
 leader that has not had its lock for 4 s [stops renewing its term](stuck-manager-kept-its-term.md).
 

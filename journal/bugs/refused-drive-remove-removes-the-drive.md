@@ -5,6 +5,8 @@
 **How it showed.** The command refused to remove a failed drive that had the last copy of some chains. But its server no longer reopened it, so those
 chains stayed unavailable after the fault had ended.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The command asks the server to drop the drive before it asks the manager whether that is safe.
 
 **Fix.** The command asks the manager first. The manager now also refuses if the drive is a former holder or an unreconciled replica of a chain that

@@ -4,6 +4,8 @@
 
 **How it showed.** Once, on a busy machine: "the mount has stopped: unexpected end of file".
 
+**Found by.** A run of a script from an independent review of security, which was written for another bug.
+
 **Cause.** By reading: the command connected, and only then searched `/proc` for the key. The supervisor closes a connection that brings no
 request within a second.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** An `io_submit` of 32 MiB was in flight when `catena remount` began, and one of its parts failed for the quota. In four tries of four, the file lost the bytes that another host had synced.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The mount [refuses the truncate](failed-long-write-erased-the-file.md) that the kernel sends after such a failure, but kept the failure only in memory.
 A remount lets the calls in flight finish and holds up new ones, so the old process saw the failure and the new one got the truncate. A crash between the two did the same.
 

@@ -5,6 +5,8 @@
 **How it showed.** A user with a FUSE mount of Catena's type and a user namespace got a readable descriptor of `client.pem` when root ran
 `catena remount --all`, as every package upgrade does.
 
+**Found by.** An independent review of security.
+
 **Cause.** The command took a file for a supervisor's key if its link in `/proc/PID/fd` had the key's path. A bind mount can give that path
 to any file. The command then opened the file as root, and sent it to her socket.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** The command never returned, and every call on the mount hung.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** Once the old serving process has ended, the successor's own page faults need the mount that it is about to serve. The supervisor waits for
 it without limit.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A host lost its lock on a file in a partition, and the next holder wrote and synced. When the partition had ended, the first host removed the file, or renamed another over it.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The check for a lost lock found the file only among the names that the client had a lease on. A partition ends those leases, and meta withholds them for a while after a change.
 
 **Fix.** The check looks the name up.

@@ -5,6 +5,8 @@
 **How it showed.** The command that the package [adds to etcd's service](empty-etcd-member-voted.md) failed once the package's files were gone. systemd remembers that command until it is reloaded,
 so any etcd on the machine would have failed at its next restart. This was never released, and was not tried under systemd.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The last reload in a removal comes before the files are deleted.
 
 **Fix.** The command does nothing if its script is missing. A later reload is no remedy, as it looks at every mount point in `fstab`, and this machine's servers have stopped by then.

@@ -5,6 +5,8 @@
 **How it showed.** A program filled a file through a mapping and renamed it. After its host died, the new name had the
 full size and only zeros.
 
+**Found by.** The outside check of the promises.
+
 **Cause.** A rename or a link synced the mount's buffers, but not the kernel's modified pages.
 
 **Fix.** If the file is open for writing, the mount first has the kernel write back and drop its pages.

@@ -5,6 +5,8 @@
 **How it showed.** A reader had the FIFO open. After the rename, a writer on the reader's host got `ENXIO` under the new name, as if there were no
 reader.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The new name got a new FUSE node, and the kernel keeps one pipe for each node.
 
 **Fix.** A FIFO or a socket keeps its node, unless the lookup may be the second of a rename, which the kernel would then [report as done without asking

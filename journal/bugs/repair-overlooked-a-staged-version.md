@@ -5,6 +5,8 @@
 **How it showed.** Two members were killed just after a write. The chain was rebuilt from the third, which had a corrupt block, and the chunk was
 written again elsewhere. The two returned with good copies of the block, but it went on giving `EIO`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A drive records a commit up to 50 ms late, so the two had the write only as staged. A [repair from former members](only-good-copies-of-a-block-were-discarded.md)
 read the newest version or their committed one, and they had neither.
 

@@ -5,6 +5,8 @@
 **How it showed.** After the backup, a file of 3 MiB lost its last 10 bytes and was appended to. After the restore all of it gave `EIO`, and `catena
 restore finish` deleted its chunk.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The end of a shortened chunk reads as zeros. The only way to make it an error was to take the whole chunk out of the layout.
 
 **Fix.** The restore finds the chunk's length, and stores the bytes past it in the file's record as lost. Grants carry those ranges, and a client

@@ -4,6 +4,8 @@
 
 **How it showed.** `catena snapshot restore` failed with "Operation not permitted", and restored nothing.
 
+**Found by.** An independent review of meta.
+
 **Cause.** The command treated the refusal to copy that attribute as fatal. Only regular files lost such attributes as documented.
 
 **Fix.** The command skips an attribute outside `user.` if the caller may not set it.

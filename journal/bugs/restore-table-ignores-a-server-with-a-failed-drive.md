@@ -4,6 +4,8 @@
 
 **How it showed.** The restore failed, and said that a running server had not been heard. It suggested `--without`, which can lose data.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** A closed drive's report has no list of chains, and the restore ignores a heartbeat in which any report lacks one.
 
 **Fix.** A closed drive's report keeps its chains. A server of the previous release is heard too, and its failed drive counts as missing.

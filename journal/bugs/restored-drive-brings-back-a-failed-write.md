@@ -5,6 +5,8 @@
 **How it showed.** A write failed, and readers saw the old bytes. After all the chain's servers had been down, and one drive was restored from a
 snapshot that was taken during the write, the failed write was there.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The comparison of a chain's copies keeps the newest version of each chunk, and the other drives have no record that they refused it.
 
 **Fix.** Before a client reports that a write found no space, it gives the chunk a newer version with its old bytes, which needs no

@@ -4,6 +4,8 @@
 
 **How it showed.** `catena restore table` heard every server, but two of them had started without a drive. It gave no warning, and a replica that had been evicted served bytes from before a synced overwrite.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The restore waited for servers, and not for drives. A drive that was evicted while it was down still takes itself for a member, and its chain version was the highest that was reported.
 
 **Fix.** If a holder of a chain has not reported, and enough drives are missing to have taken a write, the restore names them and needs `--without`.

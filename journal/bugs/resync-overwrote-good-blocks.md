@@ -5,6 +5,8 @@
 **How it showed.** One drive had a flipped bit, and the power failed during a small overwrite. That drive had the newest version,
 so the others copied the chunk from it, and the block was then lost on all three.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** A copy named the blocks that its source had lost, and the joiner stored those as corrupt, whatever it held itself.
 
 **Fix.** The copy also carries the checksum that each lost block should have. The joiner keeps its own block wherever that has the

@@ -5,6 +5,8 @@
 **How it showed.** A cut-off host lost its pending appends. A sync reported that, and another host emptied the file and wrote it again. When the first host came back, renames of the file gave `EIO`.
 On a host with a cached lease, `sync FILE` succeeded and did not clear the error. This was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Each join that listed a lost record counted as a new loss.
 
 **Fix.** A loss is recorded only when the file goes on without the record. A later join only tells the writer.

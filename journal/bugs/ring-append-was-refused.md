@@ -5,6 +5,8 @@
 **How it showed.** Two hosts appended to one file through io_uring, with `O_APPEND`. If the programs reused an entry or its vector once they had submitted it, as io_uring allows, 24 to 43% of the writes gave `EINTR`.
 No release had this bug.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** To stop [`RWF_NOAPPEND` writes from being appended](noappend-write-is-appended.md), the mount refused every io_uring write that it could not find in the caller's memory.
 
 **Fix.** Such a write is an append if the descriptor has `O_APPEND`, the worker waits for it, an append can have its offset, and no entry of the process has `RWF_NOAPPEND`.

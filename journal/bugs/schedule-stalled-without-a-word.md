@@ -4,6 +4,8 @@
 
 **How it showed.** All hosts died, and meta restarted. For minutes the volume's schedules took no snapshot, and neither `catena snapshot schedule` nor the log said why.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A new leader must hear from each host, or let its session expire, before it changes what that host may have cached. A leader that hears from no host at all
 expires none for five minutes, because the fault may be its own. The schedule's call waited for that, and only a call that had ended could count as failed.
 

@@ -5,6 +5,8 @@
 **How it showed.** The scrubber reported nothing for a sector of the index that read as zeros. The drive failed only when a later read needed that
 sector, which may be when its copy is the last one.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** A sector of zeros counted as never written, and the scrubber did not know which of the index's pages are in use.
 
 **Fix.** The drive remembers which pages it has read or written since it was opened, and verifying the index reads all that are in use.

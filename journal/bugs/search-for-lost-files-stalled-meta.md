@@ -6,6 +6,8 @@
 the whole cluster, and 100 links to it. Any reader of the volume may ask for that search. A leader that is stuck for 4 s loses its term, so the
 retry would have stopped the next leader too.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The search computed the chain of up to two rounds of each run's chunks. A page was limited by its entries and its paths, and not by that work.
 
 **Fix.** Within a round the chains follow each other, so a run over the cluster takes at most four lookups. A page ends after a million lookups.

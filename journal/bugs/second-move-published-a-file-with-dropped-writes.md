@@ -4,6 +4,8 @@
 
 **How it showed.** A host died with unsynced writes to a file. `mv` of the Python package's file system failed to move the file to another volume, as a rename would. A second `mv` succeeded, and replaced the target.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Such a move is a copy, which began with an `fsync` of the source. Unlike a rename, that clears the file's error.
 
 **Fix.** The move's sync leaves the error on the file.

@@ -4,6 +4,8 @@
 
 **How it showed.** One host's `stat` showed the size of another's buffered writes. The writer's mount crashed, and the size fell to 0. An `RWF_APPEND` at the size that had been seen then left zeros in a log.
 
+**Found by.** An independent review of the previous release's known issues, and the outside check of the promises.
+
 **Cause.** The owner told meta its size without making it durable.
 
 **Fix.** If the file has grown, its owner commits before it answers, and keeps its lease. Meta then reports the committed size.

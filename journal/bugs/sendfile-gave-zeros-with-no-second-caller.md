@@ -5,6 +5,8 @@
 **How it showed.** Another host had shortened an open file. A hidden caller got zeros past the new end every time, if its host had just truncated the file or had a write refused.
 The previous release was right in those cases. For any caller, several in a hundred runs of `splice` over a long file's new end went past it.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel [ignores a short answer that has been overtaken](sendfile-gives-zeros-past-the-end.md), and the mount itself overtook it in two ways.
 
 - Whenever the remembered size might be too small, a page read first dropped the file's attributes, so that an old reply to a `stat` could not lower the size.

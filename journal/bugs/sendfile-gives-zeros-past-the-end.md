@@ -5,6 +5,8 @@
 **How it showed.** Another host had shortened an open file. `sendfile` from beyond its new end returned zeros in place of nothing.
 While another host kept extending and shortening the file, it did so within a few rounds.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The kernel learns that its remembered size is too large from a short answer to a page read. `fuse_read_update_size` takes the size only
 `if (attr_ver >= fi->attr_version && size < inode->i_size && ...)`, and keeps the page's zeros in any case. Each drop of pages or attributes raises that version.
 So does the short answer to read-ahead that lies further on, which lowers the size only to its own start.

@@ -5,6 +5,8 @@
 **How it showed.** Another host overwrote a chunk during the call. The call returned the old bytes up to some page, and the new ones after it.
 So does a copy out of a mapping. Each page is current when it is read, and `read` returns the chunk whole.
 
+**Found by.** The outside check of the promises.
+
 **Cause.** The kernel moves a few pages at a time, and does not tell the mount where the call begins or ends.
 [The lease for pages](../leased-pages.md) can therefore go back in the middle of a call.
 

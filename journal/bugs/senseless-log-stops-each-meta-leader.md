@@ -5,6 +5,8 @@
 **How it showed.** By reading. No correct leader writes such a log, so it takes another bug or a forged record. A writer with no write epoch stopped
 each new leader at its election. An entry that led to no inode stopped the leader that was asked to remove it, and then each that got the retry.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** A leader trusted that the tables of its tree agree with each other.
 
 **Fix.** A new leader drops the write epochs, writers, reservations, range leases, proposals and locks that refer to nothing, logs an error, and

@@ -5,6 +5,8 @@
 **How it showed.** `catena credentials revoke` took the ID of a `server.pem`, and the servers went on serving whoever had a copy.
 The only remedy was to replace the authority, on every machine at once.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** Only clients and admins were checked against the list of revoked IDs, and only by the end that had accepted the connection.
 
 **Fix.** Both ends check every peer, in the handshake and once a second afterwards. Every credentials file that is issued has the list,

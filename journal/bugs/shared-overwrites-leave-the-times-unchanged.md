@@ -4,6 +4,8 @@
 
 **How it showed.** While two hosts used a file, 200 overwrites in 21 s changed neither time on any host, so `rsync` and `make` took the file for unchanged.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** A writer told meta of its overwrites only when it synced, closed the file or paused for a second.
 
 **Fix.** Each overwrite tells meta before it returns, as a write that extends the file already did. Reporting the present time while a file has shared writers would be cheaper, but would show changes that nobody made.

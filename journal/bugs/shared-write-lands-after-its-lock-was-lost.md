@@ -5,6 +5,8 @@
 **How it showed.** Three hosts updated records of one file under `fcntl` locks. One was partitioned during a `pwrite`. Another took the record's lock, wrote and synced.
 When the partition ended, the first host's write succeeded and replaced that record.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** Meta took an expired session's locks but left its shared write lease, so nothing fenced the file while other hosts kept it shared.
 
 **Fix.** A session that loses a lock loses its write lease on that file too, which marks the file for a fence. A lock on such a file is granted only once every lease on it has been given back.

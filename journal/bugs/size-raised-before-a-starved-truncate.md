@@ -4,6 +4,8 @@
 
 **How it showed.** It was found by reading. After a truncate on this host and a growing write on another, `sendfile` and asynchronous reads could stop at the truncate's size.
 
+**Found by.** A reading of the code; whose is not recorded.
+
 **Cause.** The kernel applies a truncate's reply when its caller next runs. So before the mount raises [the remembered size](../remembered-size.md), it waits until that caller has run.
 It gave up after about a second, raised the size, and relied on it. A caller that got a core only later undid the raise.
 

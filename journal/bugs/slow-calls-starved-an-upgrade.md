@@ -5,6 +5,8 @@
 **How it showed.** In chaos on two busy cores, `catena remount` gave up four times with "calls in flight did not finish within 10s". No call hung: each took 1 to 6 s.
 Six threads that write and sync on slow drives do the same on an idle machine.
 
+**Found by.** `catena-test chaos`.
+
 **Cause.** A call can wait for a request that has not been received, so each attempt to quiesce stopped receiving for 0.6 s at most. Between attempts, new calls began. If calls took longer than that, some were always in flight.
 
 **Fix.** After a failed attempt, the mount serves until the calls that held it up have ended, and extends the later attempts by twice that time, up to 10 s.

@@ -5,6 +5,8 @@
 **How it showed.** A client with limited credentials opened thousands of lanes, and sent one byte on each. All other clients' reads and writes on that
 server hung.
 
+**Found by.** An independent review of security.
+
 **Cause.** A lane gets a thread at its first byte, but the thread is counted against the client's share only once the request's header has arrived.
 
 **Fix.** Lanes with limited credentials have a pool of threads of their own. One credentials file may hold as many of those as are still free, counted

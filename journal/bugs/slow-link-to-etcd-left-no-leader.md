@@ -5,6 +5,8 @@
 **How it showed.** The round trip from the leader to etcd rose to 0.8 s. Every call waited for as long as that lasted, although the standby was
 healthy.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** Each answer came after the validity that it would have given had ended. But any answer let the leader go on renewing, so the standby never
 saw a silence.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** `catena-test races --faults crash,upgrade --seed 10168` ended with a healthy mount's upgrade refused: "cannot hand over: a file's size is being fetched".
 
+**Found by.** `catena-test races`.
+
 **Cause.** A handover must wait until no [remembered size](../remembered-size.md) is being raised, because the successor must know every size. It waited once, for 2 s, with all calls stopped, and then gave up.
 A raise can take longer: it fetches the size, which can wait for another host, and it waits for the caller of a truncate to get a core.
 

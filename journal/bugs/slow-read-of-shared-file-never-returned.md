@@ -4,6 +4,8 @@
 
 **How it showed.** While one host appended to a file, another read 8 MiB of it from slow drives. Alone the read took 2 s. Beside the appender it fetched its bytes over and over, and never returned.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The client gave up a shared lease that no call had *begun* to use for a second, although a read was in progress. A read whose lease ends starts again.
 
 **Fix.** A lease for reading is not idle while a read is in progress, and its idle time counts from the end of the last read. A lease that ends for any other reason [waits for a repeated read](read-starved-by-recalls.md).

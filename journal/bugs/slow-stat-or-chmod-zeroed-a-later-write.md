@@ -4,6 +4,8 @@
 
 **How it showed.** The test of [an earlier fix](kernel-zeroed-another-hosts-later-write.md) failed in 11 runs of 90 on a machine with a load of 400. A mapping showed a write, zeros, and that write again.
 
+**Found by.** The test of an earlier fix, on a busy machine.
+
 **Cause.** A log of every answer to the kernel showed four ways in which the lease had gone back before the kernel zeroed the page.
 
 - The mount took a short page read as proof that the kernel had the smaller size, and kept no lease for the next answer. The kernel ignores such a read if another answer has overtaken it.

@@ -4,6 +4,8 @@
 
 **How it showed.** During a snapshot of a tree with 40,000 files that had been truncated, synced appends to a log outside the tree took 7.8 s instead of 20 ms.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Such a file has a dirty tail, which must be trimmed before the snapshot. Meta started all those jobs at once, and the volume's other jobs queued behind them.
 
 **Fix.** A snapshot repairs 256 files at a time. It still recalls all writers at once. The same appends then took at most 0.5 s, on a busier machine.

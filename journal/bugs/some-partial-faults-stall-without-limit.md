@@ -5,6 +5,8 @@
 **How it showed.** Calls waited for as long as the fault lasted if it was a host's own link to one server that was bad, if many servers' links were bad at
 once, or if a link dropped packets while all links were saturated.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The manager tests only the servers' links, and took at most a sixteenth of them out of use. A lossy link had to lose three times as much as
 the median link, and a path eight times as much as its ends, which is out of reach where congestion alone drops many packets.
 

@@ -6,6 +6,8 @@
 it is 1 s; and 13 to 24 s for an append on saturated links, where it is 10 s. One test that kills the meta leader gave `EIO` once, on a machine that
 was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-their-targets) links to each measurement.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause and fix.**
 
 - **The dead machine's** eviction takes 2.1 to 2.3 s, and calls on a contended file then wait for each other. Most of that wait was [a read that kept starting again](read-starves-beside-mapped-stores.md), which is fixed.

@@ -7,6 +7,8 @@
 - A drive whose index was damaged reported the versions that it had had before the rollback. Its chains could then [go on without its newer writes](damaged-drive-is-outvoted.md).
 - A little-used drive that the previous release had reformatted replayed writes from its former life, and then counted as damaged.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The previous release neither writes nor removes the log's mirror and the file of newest versions. The two stale files agreed with each other,
 and a batch in the mirror was replayed if it had the right number and place.
 

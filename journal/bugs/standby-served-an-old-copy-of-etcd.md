@@ -5,6 +5,8 @@
 **How it showed.** etcd lost its last change in a power cut that also hit the meta leader, the hosts and the storage servers. The standby kept running, and had not read that change yet.
 It led from the old copy while both [witnesses of the change](old-copy-of-etcd-was-served.md) were still down, and their chains were unproven.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A meta process asked the drives only before its first campaign.
 
 **A first fix** asked again after 3 s without an answer from etcd. It missed an etcd that restarted sooner, and a former leader that had not begun to stand by when the power failed.

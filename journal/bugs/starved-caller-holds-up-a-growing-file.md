@@ -6,6 +6,8 @@
 over 15 s with `SCHED_IDLE` behind 20 busy processes on one core.
 So does a `stat` of the file on her host. By the code, a `catena remount` there fails meanwhile. Killing her busy processes ends the wait.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Linux lets anyone make that call, and takes the file's size from the answer whenever the thread next runs. The mount [must wait for that](size-raised-before-a-starved-truncate.md) before it can raise the remembered size.
 
 **Fix.** That call changes nothing, and is the only one with such an answer that needs no rights. It now gives `EPERM` to a user who may not write the file, if her host has the file open. The mount waits for nobody who got an error.

@@ -5,6 +5,8 @@
 **How it showed.** It was found by reading, and was never released. A user truncated her file, kept that thread from getting a core, and extended the file from another host.
 Each of her 400 `stat` calls then kept one of the mount's 4,096 threads. The mount also held the file's inode lock throughout, even if her thread had applied the truncate long before.
 
+**Found by.** A reading of the code; whose is not recorded.
+
 **Cause.** The mount [waits for such a thread](size-raised-before-a-starved-truncate.md) before it raises the remembered size. Nothing limited the number of those waits.
 
 **Fix.** They have the limits of [inspections](users-memory-hung-the-mount.md), and count against the user whose thread is starved: 256 may last over a second, and 512 for all users.

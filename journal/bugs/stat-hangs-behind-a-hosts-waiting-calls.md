@@ -5,6 +5,8 @@
 **How it showed.** 600 threads on one host waited for a file whose writer could not flush. That host's `stat` of an unrelated file, which another host
 had open for writing, then waited until the outage ended.
 
+**Found by.** An independent review of meta.
+
 **Cause.** Beyond 512 waiting calls of a session, meta tries a call once and answers `Busy`. An owner's report of the size is shown only to calls that
 are waiting when it arrives.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** `rsync --sparse --preallocate` succeeded, but the copy of each file of odd length had a zero byte added to its end. `du` also missed space that counted against the quota.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** `st_blocks` counted only chunks that had been written. `rsync` allocates one byte more than such a file needs, reads `st_blocks`, and truncates the file at the end only if that is more than it has written.
 
 **Fix.** A file's attributes include its [preallocation](fallocate-reserves-nothing.md), and `st_blocks` counts that. A host gives up its names lease with the call, so its next `stat` asks meta. Meta recalls the leases under which other hosts cache the count.

@@ -4,6 +4,8 @@
 
 **How it showed.** A write that spanned two chunks extended a file that other hosts also wrote. `stat` showed a size that ended at the boundary between the chunks.
 
+**Found by.** Already known: the previous release's documents admitted it.
+
 **Cause.** The part in a stored chunk was written through, and the part in a hole was buffered under a range lease. Each part raised the size by itself.
 
 **Fix.** A call whose parts would meet past the end of the file is written through as a whole, under one reservation.

@@ -4,6 +4,8 @@
 
 **How it showed.** A busy mount was detached with `umount -l`, and Catena was mounted there again. SIGTERM to the old supervisor then unmounted the new mount.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The supervisor unmounted any Catena mount on its path.
 
 **Fix.** It also compares the device number.

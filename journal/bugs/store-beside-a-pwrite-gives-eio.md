@@ -5,6 +5,8 @@
 **How it showed.** One process stored to a mapping while another called `pwrite` on the same bytes. Within a second both got `EIO`. This is
 why xfstests' generic/095 never ends.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** A page fault can read the page again before the mount has applied the write. The write-back then collides with this host's own
 write, which counts as dropped writes.
 

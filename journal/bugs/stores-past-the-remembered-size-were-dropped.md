@@ -5,6 +5,8 @@
 **How it showed.** A host mapped more than a file held, and another host extended the file. The mapping showed the new bytes, but stores to
 them were gone after `msync`.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The kernel crops a write-back at the remembered size, which only `stat` and `open` raised.
 
 **Fix.** The mount raises that size before it answers a page read. A page that lies wholly past it [can still give

@@ -5,6 +5,8 @@
 **How it showed.** The leading manager's standard error stopped draining. At its next log line it stopped answering, the standby never took over, and
 every call waited.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** The planner logs under its lock. Renewals have their own thread, and never asked whether the rest of the process was working.
 
 **Fix.** Managers, meta servers and storage servers log through a bounded queue, and stop waiting for it after 50 ms. A leader renews its term only if

@@ -4,6 +4,8 @@
 
 **How it showed.** In 3 of 25 tries, SIGKILL of the supervisor during an upgrade left every open file on the host with `ENOTCONN`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Only a process that serves [replaces a killed supervisor](killed-supervisor-failed-its-hosts-jobs.md). From the old process's exit until its successor had joined meta, nobody else had `/dev/fuse`.
 
 **Fix.** Before it orders a handover, the supervisor starts a standby from its own program, and gives it all that it holds. If the supervisor and both serving processes die, the standby becomes the supervisor and restarts the old program.

@@ -4,6 +4,8 @@
 
 **How it showed.** The serving process crashed, and the supervisor was killed before the next one served. Every open file on the host gave `ENOTCONN`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Nobody else had `/dev/fuse`. Only a handover had [a standby](supervisor-killed-in-a-handover-ended-the-mount.md).
 
 **Fix.** The supervisor starts a standby as soon as it sees the crash, and replaces it with one that knows the new process before it gives that process the recovery table.

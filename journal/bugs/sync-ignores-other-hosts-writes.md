@@ -5,6 +5,8 @@
 **How it showed.** One host wrote a file. Another synced or renamed it, and the first host died. The file was empty. Slices and appends were lost in the same way,
 and so were the writes of a second client in one Python process.
 
+**Found by.** The outside check of the promises.
+
 **Cause.** A sync or a rename made only its own client's writes durable. Only the writer's own host knew of writes that it had dropped.
 
 **Fix.** `fsync`, `rename` and `link` now have meta recall another owner's lease and other hosts' range leases, and wait for pending appends. If a writer is lost or gives up instead, meta records that the file

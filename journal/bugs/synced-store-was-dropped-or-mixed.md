@@ -5,6 +5,8 @@
 **How it showed.** One host wrote 256 and synced it. Another then stored 1 through a mapping, and `msync` succeeded. The file held 257. A
 store of the value that the file had held before was lost altogether.
 
+**Found by.** An independent review of the mount, and the outside check of the promises; the previous release's documents admitted part of it.
+
 **Cause.** The store went into a stale page, and only the bytes that differed from that page were written.
 
 **Fix.** Every store starts from a current page: see [the lease for pages](../leased-pages.md). Two hosts can still modify their copies of

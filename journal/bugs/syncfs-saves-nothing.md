@@ -4,6 +4,8 @@
 
 **How it showed.** A file was written and left open, `syncfs` returned 0, and the host died. The file was empty. `sync -f` and `sync` did the same.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** `fuse_sync_fs` in the kernel's `fs/fuse/inode.c` returns 0 at once unless `fc->sync_fs` is set. It is set for virtiofs and, from Linux 6.18, for mounts of the type `fuseblk`.
 
 **Fix.** A writable mount has that type, on an empty loop device, wherever it can. It answers by writing back mapped pages and syncing every file, and fails while any file has an error that no sync has reported.

@@ -4,6 +4,8 @@
 
 **How it showed.** The read proxy got SIGTERM while 24 loaders were reading through it. Seven of them failed with `ENOTCONN`, "the client has been shut down", although a new proxy should have taken over.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The proxy hands back its leases before it exits, and meanwhile answered each request with its stopped client's error.
 
 **Fix.** A process that gets this answer asks again, until the proxy has gone and a new one serves it.

@@ -5,6 +5,8 @@
 **How it showed.** With 15 runnable threads for each core, `test_a_mapping_and_another_hosts_writes_both_make_progress[stores]` failed in every run.
 The other faults were found by reading, and the first of them was then shown by adding a failover to the set-up.
 
+**Found by.** A test that failed on a busy machine, and then a reading of the tests.
+
 **Cause.** That test gave 100 writes 40 s. Each waits while the kernel writes back up to 2,048 pages, one after another, so the limit measured how quickly the machine wakes a thread. Besides:
 
 - The tests of old copies of etcd counted every term in which a meta server had led, so a failover during their set-up passed for serving the old copy.

@@ -5,6 +5,8 @@
 **How it showed.** Two labs each lost a mount with no fault, in the minute in which two runs of CI on that machine were ended with `SIGTERM`. So we read all code that aborts a FUSE connection, and found two faults.
 The regression tests aborted any FUSE mount of the machine that another mount covered. And `catena lab`, if its mount was unmounted at the wrong moment, aborted the next mount to get that connection's number.
 
+**Found by.** A reading of the code, after two labs had each lost a mount.
+
 **Cause.** A test's sandbox detaches its copies of other mounts by path, and at its end aborted all that were left. The lab read the number first, and used it later.
 
 **Fix.** The sandbox spares the connections that it had at its start. The lab opens the connection's `abort` file, and writes to it only if its mount is still there.

@@ -5,6 +5,8 @@
 **How it showed.** fsx extended a file with `ftruncate`, stored to the new end through a mapping, and got `SIGBUS`. One host was enough, with no fault.
 fsx met it twice in 87 upgrades, and a loop that starts read-ahead just before the truncate within about 30 tries. It came with [the lease for pages](../leased-pages.md).
 
+**Found by.** fsx.
+
 **Cause.** Read-ahead took ownership while the truncate was on its way, so meta recalled it. The reply to the truncate then overtook the reply to the owner's last commit.
 Until that came, the client took its own size for the more recent one, and gave it to the kernel.
 

@@ -5,6 +5,8 @@
 **How it showed.** First in `catena-test upgrade`, 30 s after its last step. It needed no fault. One host truncated a file again and again, another wrote it, and three
 called `stat` and loaded from mappings. Every call on that file then stalled for 5 s, about ten times a minute. Other files went on.
 
+**Found by.** `catena-test upgrade`.
+
 **Cause.** A `stat` that finds a mapped file shorter [holds up recalls until the kernel has zeroed a page](kernel-zeroed-another-hosts-later-write.md), for at most 5 s. The kernel first waits for a read of that page.
 The stacks of seven stalls showed two ways in which that read waited for the recall:
 

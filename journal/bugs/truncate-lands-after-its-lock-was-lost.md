@@ -5,6 +5,8 @@
 **How it showed.** A host held an `flock`, was partitioned, and called `ftruncate`. Ten seconds later another host took the lock, wrote and synced.
 When the partition ended, the truncate succeeded and emptied the file. Appends, `fallocate`, and a removal or a rename of the locked file or over it landed in the same way.
 
+**Found by.** An independent review of the clients, and the outside check of the promises.
+
 **Cause.** The client checked the descriptor once, before the call began to wait. It sent the call again after the rejoin that reported the lost lock.
 
 **Fix.** The client checks before every attempt. Meta refuses every copy that was sent before the rejoin, so no request in the network escapes the check.

@@ -5,6 +5,8 @@
 **How it showed.** A program wrote files of 4 MiB and truncated each to three bytes. The volume's quota of 8 MiB looked unused, but the chunks soon passed
 [their limit](limited-clients-and-containers-are-trusted-too-far.md), and from then on the volume took no write with limited credentials. On a host with other credentials, any user could fill the drives in this way.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** A truncation frees only whole chunks. The rest of the last chunk is a dirty tail, which meta removed only before the file's next write or snapshot.
 The quota does not count those bytes, the storage servers do, and the sweep cannot delete a chunk that a file names.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** `a_handshake_that_never_ends_holds_up_no_read` failed in CI on a busy machine, and in 2 of 150 runs on a starved core. `races --faults expiry` rejected an `EAGAIN` although no host had been told that it held the lock.
 
+**Found by.** CI found the first, and a run of `catena-test races` the second.
+
 **Cause.** Both were the test's.
 
 - The first demands a hedge that wins. On a busy host, a hedge of a slow read could be the first request to reach the frozen server. The server was then known to be down, and no read ever waited for it.

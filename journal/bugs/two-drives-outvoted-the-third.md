@@ -4,6 +4,8 @@
 
 **How it showed.** Two drives of a chain lost a synced write in a power cut, and returned first. Reads were stale. The third drive's copy was then destroyed if the write was only staged there, if the other two had kept a later write, or if the chain table was restored meanwhile.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** A chain resumed as soon as two holders agreed, although neither could prove that it had lost nothing. The third was then judged by one version for the whole chain.
 
 **Fix.** An unproven chain waits until a holder that has kept its continuity token has been compared, or every holder has been compared, replaced or forgotten, or the operator runs `catena trust`.

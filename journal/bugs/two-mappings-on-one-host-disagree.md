@@ -5,6 +5,8 @@
 **How it showed.** After another host's `chmod` or rename, a store through one mapping was seen neither by the host's other mapping nor by
 `pread`. The other mapping could miss it for ever, even after `msync`.
 
+**Found by.** An independent review of the mount, and the outside check of the promises; the previous release's documents admitted part of it.
+
 **Cause.** The file gets a second FUSE node, with its own pages, unless the first already has pages. A write-back through one node does not
 drop the other's pages.
 

@@ -5,6 +5,8 @@
 **How it showed.** `make test` failed in one of five runs. `a_successor_knows_what_the_kernel_has_cached` got `EIO` from `msync`,
 and `a_write_leaves_a_frozen_head_when_the_manager_does` counted one chain where it expected two.
 
+**Found by.** An independent review of the tests.
+
 **Cause.** Both were the tests' own. The first keeps a page dirty in the kernel while the serving process crashes. Another test in
 the same process forked, and the child's `exec` removed its copy of the mapping, at which FUSE writes dirty pages back. The store
 was then an unsynced write in the mount's memory, which the crash lost and `msync` rightly reported. With a fork forced at that

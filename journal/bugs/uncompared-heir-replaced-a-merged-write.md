@@ -6,6 +6,8 @@
 and the chain served again. When the heir of the second returned, its write was merged too. That write was not built on the first, so bytes that had been read would have vanished.
 The same happened with no operator, if the manager failed over after the second outage.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** [The earlier fix](dead-heirs-write-replaced-a-merged-one.md) kept an heir that might have more than the member, as it might after `catena trust`, or as far as a new manager knows.
 The heir became an absentee only when the chain resumed, after the merge, so the chain seemed to have taken no write without it.
 

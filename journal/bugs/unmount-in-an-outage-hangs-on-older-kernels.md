@@ -5,6 +5,8 @@
 **How it showed.** It was found by reading. If a job was killed in a page fault during an outage, the supervisor's unmount waits until the chain
 returns, and ignores a second signal.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** A drop of pages holds a lock of the kernel's while it waits for a read-ahead, and the last unmount needs that lock. The supervisor unmounts
 before it tells the serving process to stop, which would cancel the read.
 

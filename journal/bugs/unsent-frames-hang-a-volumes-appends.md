@@ -5,6 +5,8 @@
 **How it showed.** A client with no right to the volume announced 64 large frames to its meta server, and never sent them. Appends hung on every host,
 and so did those hosts' other calls.
 
+**Found by.** An independent review of security.
+
 **Cause.** A large frame takes its announced length from one budget, in the order of arrival, whoever sent it.
 
 **Fix.** Each limited credentials file has a budget of its own, as large as the one that unlimited credentials share. All such files together have

@@ -5,6 +5,8 @@
 **How it showed.** A hidden caller used `RWF_APPEND` on a shared log, and its host was silent for 16 s. Every host's `fsync` then gave `EIO` once, although no record was missing.
 The silent host's own `close` succeeded, so chaos failed with "a failed write-back was forgotten". A `rename` also gave `EIO` if a mount crashed between creating the file and closing it.
 
+**Found by.** `catena-test chaos`.
+
 **Cause.** A request for ownership, and a create, said what the owner would buffer, and meta believed that from the grant on. A hidden caller's append must own the file, so its request waits for every
 other host's lease. If its host went silent meanwhile, meta granted the file to a client that never heard of it, and later recorded that client's writes as dropped.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A direct read of another file system [filled pages that had been dropped](read-into-a-mapping-loses-the-bytes.md). After `catena remount`, `msync` succeeded. Without the remount it gave `EIO`.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** Kept pages were compared only at a sync or a close, and end with the serving process.
 
 **Fix.** They are also compared before a handover. A loss counts as dropped writes, which the next process inherits.

@@ -6,6 +6,8 @@
 itself, or in a FUSE file system of her own. Her writes then took all the kernel's places for background requests, or all the mount's
 threads.
 
+**Found by.** An independent review of security.
+
 **Cause.** The thread that had to answer a write read the caller's memory itself, with no deadline, if the caller was sure to be waiting.
 Reading `fdinfo`, as for `ftruncate`, can wait for a caller's page too.
 

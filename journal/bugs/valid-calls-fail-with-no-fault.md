@@ -5,6 +5,8 @@
 **How it showed.** A hidden caller's `pwrite` or `ftruncate` at a remembered size gives `EINTR`, and its `RWF_NOAPPEND` gives `EOPNOTSUPP`. After any failed write, `ftruncate` fails on that descriptor. A rename in a sticky
 directory gives `ESTALE` if the files are replaced twice during the call.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** FUSE hides what the caller meant, and the mount prefers an error that changes nothing to a guess.
 
 **Fix.** `ftruncate` now works after a quota has refused a write. After other failed writes the file's contents are in doubt, and the error stays.

@@ -5,6 +5,8 @@
 **How it showed.** While meta was down, a process in `fsync`, `ftruncate`, `fallocate`, `fchmod` or `flock` survived SIGKILL, and the Python package ignored Ctrl-C. During an outage SIGKILL also
 failed for a hidden caller, and for a caller whose request a dead serving process had taken.
 
+**Found by.** An independent review of the clients; the previous release's documents admitted part of it.
+
 **Cause.** Commits ran on the caller's thread, shielded from interrupts. A change counted as sent, and so had to wait for meta's answer, even if its connection was known to be broken.
 The mount cannot see whether a hidden caller's signal is fatal. A new serving process answered nothing until it had reached the cluster, not even the `FUSE_FLUSH` for which a killed process waits in `exit`.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A process that also had an io_uring, and got frequent signals, used `io_submit` with `RWF_NOAPPEND` at an old end of a shared file. About one such write in ten was appended.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** An appender waits for its write, so the mount [looks whether the thread is waiting](noappend-write-is-appended.md). It took any brief block in the kernel for that wait, and also a `wchan` of `0`,
 which the kernel shows for a thread that has just woken.
 

@@ -5,6 +5,8 @@
 **How it showed.** The serving process crashed during the write-back of a mapping. The rename that followed succeeded,
 and the file had its old bytes.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The successor failed the write-back as it would an ordinary write, whose caller sees the error. Nobody sees
 the error of a write-back, and nothing recorded dropped writes.
 

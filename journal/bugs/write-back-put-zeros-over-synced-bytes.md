@@ -5,6 +5,8 @@
 **How it showed.** One host had many modified pages. Another truncated the file's footer away, wrote a new one and synced it, while the
 first called `stat`. The new footer became zeros.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** On seeing a smaller size, the kernel zeroes the end of its last page. The write-back took those zeros for stores.
 
 **Fix.** The other host's truncate waits until the pages have been written back and dropped: see [the lease for pages](../leased-pages.md).

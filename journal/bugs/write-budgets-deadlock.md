@@ -5,6 +5,8 @@
 **How it showed.** A head restarted while the other two servers lost each other's packets for under a second. The writes in progress hung for ever,
 and the status said "healthy".
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** A write may wait only for the memory budget of a later hop. But a server that becomes the head keeps the memory that it took as a middle,
 and forwards as the first hop. Two servers that do so wait for each other.
 

@@ -5,6 +5,8 @@
 **How it showed.** Reads of a block failed on all replicas for two seconds. An append to it and its `fsync` succeeded meanwhile.
 Afterwards the new bytes and the older ones gave `EIO` for good.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** A drive that could not read the rest of a block staged it with a checksum that cannot match, and reported success. The
 commit then freed the old block.
 

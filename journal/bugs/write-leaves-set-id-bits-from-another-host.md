@@ -4,6 +4,8 @@
 
 **How it showed.** Root's set-user-ID file held bytes that a user wrote afterwards, through an older descriptor.
 
+**Found by.** An independent review of security; the previous release's documents already admitted it.
+
 **Cause.** The mount and the Python package looked for set-ID bits once for each handle.
 
 **Fix.** Every change by an ordinary user looks at the mode. The client has it under the file's names lease, which a `chmod` recalls.

@@ -4,6 +4,8 @@
 
 **How it showed.** A mount was stopped while a write to a shared file waited for its chain. The write gave `EINTR`, which says that nothing changed, and its bytes were in the file.
 
+**Found by.** The outside check of the promises.
+
 **Cause.** Every interrupted wait gave `EINTR`, however far the call had come.
 
 **Fix.** A write, an append, a punch or a truncate that is interrupted after some of it was sent or buffered gives `EIO`. It gives `EINTR` only if nothing was sent, or if meta has confirmed its withdrawal.

@@ -5,6 +5,8 @@
 **How it showed.** Root ran `chmod 700` on a file with the mode 4777, while a user on another host wrote to it. In about 2 of 100 tries the
 mode ended as 777.
 
+**Found by.** An independent review of security.
+
 **Cause.** To clear set-ID bits, the mount and the Python package read the mode, and then set all twelve bits.
 
 **Fix.** The request names the rule, and meta applies it to the mode that the file has by then.

@@ -5,6 +5,8 @@
 **How it showed.** Two hosts mapped a file that had not changed for 30 s. One stored to it, and the other called `pwrite`. Every use of the file then waited 20 s, with no fault.
 This came with [the lease for pages](../leased-pages.md), and was never released.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** The writer keeps its cached lease while it asks for ownership. The host with the stores gives its own back only [once nobody else can read](read-after-munmap-misses-stores.md).
 Its request would have recalled the writer's lease, but meta did nothing for a request whose own lease was being recalled.
 

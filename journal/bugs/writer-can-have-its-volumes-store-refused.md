@@ -5,6 +5,8 @@
 **How it showed.** A client that may write a volume joined with a made-up position in its log. The leader marked the store as an old copy and stopped.
 The mark outlasted the client's revocation. The way back was `catena backup --from-store` and a restore, which fails every open writer.
 
+**Found by.** Not recorded. It was found while the other bugs were being fixed.
+
 **Cause.** [Running clients are witnesses](old-copy-of-etcd-was-served.md) against an old copy of etcd, and meta could not check what they said.
 
 **Fix.** A leader signs each position with the key of its `server.pem`, and a client's join carries the signature. A leader marks its store only if

@@ -5,6 +5,8 @@
 **How it showed.** A job's mount stayed up while a restore dropped what the job had synced since the backup. Its next `write`, `fsync` and `close`
 succeeded, and the file had zeros in the middle.
 
+**Found by.** An independent review of the control plane.
+
 **Cause.** A client failed descriptors only for a lost write lease, and this writer had given its lease back.
 
 **Fix.** A client compares the volume's era at each join with the last. If it has risen, every descriptor that is open for writing fails. The era is

@@ -5,6 +5,8 @@
 **How it showed.** A Python program that was appending to several files got SIGTERM. Some writes that had returned were missing,
 although later ones were saved.
 
+**Found by.** An independent review of the clients.
+
 **Cause.** The program went on running while `Client::shutdown` flushed one file after another. A write to a file that had been
 flushed took a new lease and returned, and the end of the session discarded it.
 

@@ -5,6 +5,8 @@
 **How it showed.** The file was mapped and modified through an older descriptor, and written through a newer one, by a dozen large writes or
 256 asynchronous ones. They hung for ever on a healthy cluster, and so did other files' large writes.
 
+**Found by.** An independent review of the mount.
+
 **Cause.** The file has two FUSE nodes. Each write waits while the other node's pages are dropped. The drop waits for a write-back, which
 needs the memory, or the kernel's background slots, that those writes hold.
 

@@ -5,6 +5,8 @@
 **How it showed.** After another host had appended, the position after an `O_APPEND` write pointed into that host's record. The bytes were in the
 right place.
 
+**Found by.** The outside check of the promises; the previous release's documents already admitted it.
+
 **Cause.** The kernel adds the count to the remembered size. FUSE's reply to a write has no field for the offset.
 
 **Fix.** A host that has the file open for reading too [follows its size](../followed-sizes.md), so the position is right unless appends overlap. No fix is possible without a change to the kernel, for appends that race. `fuse_direct_write_iter` in `fs/fuse/file.c` runs `res = generic_write_checks(iocb, from);`,

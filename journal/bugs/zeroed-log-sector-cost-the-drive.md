@@ -4,6 +4,8 @@
 
 **How it showed.** One sector of the log read as zeros. The drive was declared damaged, although the mirror was intact.
 
+**Found by.** An independent review of the drives and chains.
+
 **Cause.** A zeroed sector counted as never written, and the mirror was read only after a checksum error.
 
 **Fix.** Recovery uses the mirror whenever the log lacks the next batch. The mirror only has batches that were durable in the log.

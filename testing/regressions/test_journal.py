@@ -40,6 +40,10 @@ def test_every_entry_has_a_status():
     assert [slug for slug, text in entries().items() if not STATUS.search(text)] == []
 
 
+def test_every_entry_says_who_found_the_bug():
+    assert [slug for slug, text in entries().items() if "\n\n**Found by.** " not in text] == []
+
+
 def test_every_mark_names_an_open_bug():
     assert sorted(marked_slugs() - open_entries().keys()) == []
 
