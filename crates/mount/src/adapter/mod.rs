@@ -17,6 +17,7 @@ mod parents;
 mod permissions;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
+mod seeks;
 mod snapshots;
 mod splices;
 mod truncate;
@@ -28,7 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Handle, InodeId, ZeroCopyBuffer};
+use catena_client::{Attributes, Client, Handle, InodeId, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -43,8 +44,8 @@ use self::splices::Splices;
 use self::zeroing::{Keeper, SizedCall};
 use crate::calls::Call;
 use crate::fuse::abi::{
-    BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, InHeader, Rename2In, TransferIn, WRITE_CACHE,
-    WriteOut, opcode,
+    BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
+    WRITE_CACHE, WriteOut, opcode,
 };
 use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals};
 use crate::kernel::approvals::Approvals;
@@ -81,6 +82,8 @@ pub struct Adapter {
     directory_waits: Inspections,
     /// Bounds the threads that wait for the kernel to zero part of a page.
     zeroing_waits: Inspections,
+    /// Bounds the threads that call `statx` on this mount's regular files.
+    own_stats: Inspections,
     turns: Arc<Turns>,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
@@ -149,6 +152,7 @@ impl Adapter {
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
             zeroing_waits: Inspections::default(),
+            own_stats: Inspections::default(),
             turns: Arc::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
@@ -264,7 +268,7 @@ impl Adapter {
                 let mut keeper = None;
                 let answer = match header.opcode {
                     opcode::LOOKUP => self.lookup(header, node, arguments.name()?, &mut keeper)?,
-                    _ => self.getattr(node, header, &mut keeper)?,
+                    _ => self.getattr(node, header, arguments.take()?, &mut keeper)?,
                 };
                 if keeper.is_some() {
                     reply_early(&answer);
@@ -315,7 +319,13 @@ impl Adapter {
         self.leftovers.release_handles(inode);
     }
 
-    fn getattr(&self, node: u64, header: InHeader, keeper: &mut Option<Keeper>) -> Result<Vec<u8>> {
+    fn getattr(
+        &self,
+        node: u64,
+        header: InHeader,
+        flags: u32,
+        keeper: &mut Option<Keeper>,
+    ) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
@@ -325,14 +335,13 @@ impl Adapter {
                 Some(())
             });
         }
-        let fetch = || {
-            let mut found = client.getattr(inode).errno()?;
-            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
-            Ok(found)
-        };
-        let found = self.files.getattr(node, header.pid, fetch)?;
-        // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
-        client.await_current_pages(inode).errno()?;
+        let mut found = self.fetch_attributes(node, header, keeper)?;
+        if flags & GETATTR_FH != 0 && self.remembers_more_than(node, &found) {
+            // The mount's own request needs a keeper too, and could wait for a recall that this one holds up.
+            *keeper = None;
+            self.apply_smaller_size(node, header);
+            found = self.fetch_attributes(node, header, keeper)?;
+        }
         let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
         self.nodes.note_owners(node, &found);
         self.apply_new_mode(node, header, &found);
@@ -343,6 +352,24 @@ impl Adapter {
         } else {
             attributes::attr_reply(found)
         })
+    }
+
+    fn fetch_attributes(
+        &self,
+        node: u64,
+        header: InHeader,
+        keeper: &mut Option<Keeper>,
+    ) -> Result<Attributes> {
+        let inode = InodeId(header.node);
+        let fetch = || {
+            let mut found = self.client.getattr(inode).errno()?;
+            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
+            Ok(found)
+        };
+        let found = self.files.getattr(node, header.pid, fetch)?;
+        // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
+        self.client.await_current_pages(inode).errno()?;
+        Ok(found)
     }
 
     /// For requests whose answer is always a few bytes.

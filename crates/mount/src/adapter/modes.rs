@@ -1,14 +1,19 @@
-//! Makes the kernel adopt the owners and the mode that another host has given a directory.
+//! Makes the kernel adopt the owners and the mode that another host has given a directory, or a file that is not open.
 //!
 //! The kernel ignores a reply with attributes if it has applied another since it asked, even an older one, and then checks
 //! permissions by the old mode. So before a user's `GETATTR` is answered with a new mode, a thread of the mount calls
 //! `statx` on the directory. When that returns, the kernel ignores all older replies. The thread repeats the call until the
 //! kernel has applied one. This needs no knowledge of the caller. If it fails, [`super::permissions`] refuses most calls.
+//!
+//! A regular file would get [a new node](crate::kernel::files) instead, for which the kernel unmounts whatever is mounted
+//! on the file. So its `LOOKUP` makes the same calls, unless the file is open: writes could defeat every attempt.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use catena_client::{Attributes, Kind};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 use rustix::io::{Errno, Result};
 use rustix::process::geteuid;
 
@@ -33,25 +38,54 @@ impl Adapter {
                 // The next request tries again.
                 None | Some(Err(Errno::AGAIN)) => return,
                 Some(Err(errno)) => tracing::debug!("the kernel may keep a directory's old mode: {errno}"),
-                Some(Ok(())) => {}
+                Some(Ok(_)) => {}
             }
             self.nodes.note_access_applied(node, changed_at);
         }
     }
+
+    /// Returns what `find` finds for a `LOOKUP`, once the kernel has that mode for the file's node, if it can be made to.
+    pub(super) fn find_with_applied_mode(
+        &self,
+        header: InHeader,
+        find: impl Fn() -> catena_client::Result<Attributes>,
+    ) -> catena_client::Result<Attributes> {
+        for _ in 0..MAX_ATTEMPTS {
+            let fetched_after = Instant::now();
+            let found = find()?;
+            let is_wanted = || geteuid().is_root() && !self.client.is_open(found.inode);
+            let apply = |node| self.apply_file_mode(node, header, &found);
+            if found.kind != Kind::File
+                || self.files.settle_access(&found, fetched_after, is_wanted, apply) != Some(false)
+            {
+                return Ok(found);
+            }
+        }
+        find()
+    }
+
+    /// Returns whether the kernel now has the owners and the mode of `found`, or `None` if that cannot be learned.
+    fn apply_file_mode(&self, node: u64, header: InHeader, found: &Attributes) -> Option<bool> {
+        // A handover would leave the thread's requests waiting.
+        let mount_point =
+            self.mover.mount_point.get().filter(|_| !self.growth.is_quiescing.load(Relaxed))?.clone();
+        let kept = self.own_stats.run_for(header.uid, move || fetch_mode(&mount_point, node).ok())?;
+        let access = (kept.stx_mode & 0o777, kept.stx_uid, kept.stx_gid);
+        // The mount point may be covered by another file system.
+        (kept.stx_ino == found.inode.0).then_some(access == (found.permissions & 0o777, found.uid, found.gid))
+    }
 }
 
-/// Call on a thread that does nothing else. Fails with `EAGAIN` if the mode keeps changing.
-fn fetch_mode(mount_point: &Path, node: u64) -> Result<()> {
-    let directory = open_node(mount_point, node)?;
-    let access = |flags| {
-        let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;
-        statx(&directory, "", AtFlags::EMPTY_PATH | flags, wanted)
-            .map(|it| (it.stx_mode, it.stx_uid, it.stx_gid))
-    };
+/// Returns what the kernel has. Call on a thread that does nothing else. Fails with `EAGAIN` if the mode keeps changing.
+fn fetch_mode(mount_point: &Path, node: u64) -> Result<Statx> {
+    let opened = open_node(mount_point, node)?;
+    let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID | StatxFlags::INO;
+    let status = |flags| statx(&opened, "", AtFlags::EMPTY_PATH | flags, wanted);
+    let access = |it: &Statx| (it.stx_mode, it.stx_uid, it.stx_gid);
     for _ in 0..MAX_ATTEMPTS {
-        // The first gives what the reply said, and the second what the kernel has.
-        if access(AtFlags::STATX_FORCE_SYNC)? == access(AtFlags::STATX_DONT_SYNC)? {
-            return Ok(());
+        let (replied, kept) = (status(AtFlags::STATX_FORCE_SYNC)?, status(AtFlags::STATX_DONT_SYNC)?);
+        if access(&replied) == access(&kept) {
+            return Ok(kept);
         }
     }
     Err(Errno::AGAIN)

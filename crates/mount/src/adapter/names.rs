@@ -53,7 +53,7 @@ impl Adapter {
             return Ok(reply);
         }
         let reply = self.entry(header, parent, name, |dentry| {
-            let found = self.client.lookup(dentry.parent, name);
+            let found = self.find_with_applied_mode(header, || self.client.lookup(dentry.parent, name));
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));

@@ -72,6 +72,9 @@ pub mod capability {
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
 }
 
+/// In the flags with which a `GETATTR` begins: it is for an open file. That of `lseek` is, and that of `fstat` is not.
+pub const GETATTR_FH: u32 = 1;
+
 /// The bits of `SetattrIn::valid`.
 pub mod set {
     pub const MODE: u32 = 1 << 0;

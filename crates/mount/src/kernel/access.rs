@@ -45,6 +45,11 @@ impl Access {
         Self { uncertainty: uncertainty.max(self.uncertainty).max(new.uncertainty), ..new }
     }
 
+    /// Whether these are the owners and the mode that were recorded last.
+    pub fn is_latest(&self, attributes: &Attributes) -> bool {
+        Self { uncertainty: Uncertainty::Nobody, ..*self } == Self::certain(attributes)
+    }
+
     pub fn is_certain(&self) -> bool {
         self.uncertainty == Uncertainty::Nobody
     }

@@ -83,6 +83,9 @@ pub struct KernelFile {
     #[serde(skip)]
     pub is_update_overtaken: bool,
     pub access: Access,
+    /// Counts the replies whose owners or mode differed from those before.
+    #[serde(skip)]
+    pub access_changes: u64,
     #[serde(skip)]
     pub written_at: Option<Instant>,
     pub has_pages: bool,
@@ -136,6 +139,7 @@ impl KernelFile {
     pub fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
         let raced = self.is_being_forced() || self.forced_at >= Some(fetched_after);
         if !raced {
+            self.access_changes += u64::from(!self.access.is_latest(attributes));
             self.access.record_unlocked_reply(attributes);
         }
     }

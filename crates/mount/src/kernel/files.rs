@@ -10,7 +10,7 @@
 //! - **Access.** When another host changes a file's owner or mode, lookups return a new FUSE node, for which the kernel
 //!   has no old attributes. Open descriptors keep the old node. But a second node has a second set of pages. So a node
 //!   that has pages is still returned to users whose rights did not change, and to all users while there are no writes
-//!   that could make the kernel ignore the new attributes.
+//!   that could make the kernel ignore the new attributes. A file that is not open [keeps its node](Files::settle_access).
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -114,6 +114,41 @@ impl Files {
         let file = files.entry(node).or_insert_with(|| SavedFile::new(KernelFile::new(attributes)));
         file.change(node, &self.records, |file| self.report_size(node, file, attributes.size, fetched_after));
         node
+    }
+
+    /// Call before [`Self::select_node`], so that a file whose owners or mode have changed can keep its newest node. `apply`
+    /// makes the kernel fetch them, and says whether it then has those of `found`. Returns false if they have changed again,
+    /// and `None` if there is nothing to do or it cannot be done.
+    pub fn settle_access(
+        &self,
+        found: &Attributes,
+        fetched_after: Instant,
+        is_wanted: impl FnOnce() -> bool,
+        apply: impl FnOnce(u64) -> Option<bool>,
+    ) -> Option<bool> {
+        let (node, certain) = (self.nodes.all(found.inode).pop()?, Access::certain(found));
+        let is_settled = self.table.lock().get(&node)?.state().access == certain;
+        if is_settled || !is_wanted() {
+            return None;
+        }
+        self.change(node, |file| file.check_access(found, fetched_after));
+        // The kernel applies a forced update's mode however late that is.
+        let before = self.get(node).filter(|file| {
+            !file.is_being_forced()
+                && !file.may_be_forced_unseen()
+                && file.forcing_thread.is_none_or(|it| self.await_progress(it, file.forcing_user))
+        })?;
+        let is_kept = apply(node)?;
+        Some(self.table.lock().get_mut(&node)?.change(node, &self.records, |file| {
+            let is_settled = is_kept
+                && file.access.is_latest(found)
+                && file.access_changes == before.access_changes
+                && file.forced_updates_begun == before.forced_updates_begun;
+            if is_settled {
+                file.access = certain;
+            }
+            is_settled
+        }))
     }
 
     /// Call before `size` is sent in a reply for which the kernel holds no inode lock.

@@ -1,0 +1,96 @@
+"""Calls that use the size or the mode that the kernel remembers, after another host has changed it."""
+
+import os
+import time
+
+import pytest
+from harness import PAGE, Mapping, expect, in_process, known_issue, read_file, write_file
+
+LONG, SHORT = 100_000, 50_000
+STALE_END = known_issue("seek-to-the-end-gave-an-old-size", sometimes=True)
+UNMOUNTED = known_issue("chmod-removed-a-bind-mount")
+
+
+@pytest.mark.parametrize("is_covered", [False, pytest.param(True, marks=STALE_END)])
+def test_a_seek_finds_the_end_of_a_shortened_file_whose_pages_are_being_dropped(lab, is_covered):
+    lab.up(mounts=3)
+    write_file(lab.path(0, "file"), b"x" * LONG)
+    modes = os.O_RDONLY, os.O_WRONLY, os.O_RDWR
+    seeking, truncating, overwriting = map(os.open, lab.paths("file"), modes)
+    if is_covered:  # The mount then cannot make the kernel fetch the size.
+        lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
+
+    def load():
+        mapping = Mapping(seeking, PAGE, writable=False)
+        while True:
+            mapping.load(0, 1)
+            time.sleep(0.0002)
+
+    def overwrite():
+        while True:
+            os.pwrite(overwriting, b"y", 0)
+            time.sleep(0.001)
+
+    in_process(load)
+    in_process(overwrite)
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        for size in LONG, SHORT:
+            os.ftruncate(truncating, size)
+            end = os.lseek(seeking, 0, os.SEEK_END)
+            expect(end == size, f"a file of {size} bytes ends at {end}")
+
+
+def test_a_seek_finds_the_end_of_a_shortened_file_after_a_crash(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    for _ in range(6):
+        write_file(here, b"x" * LONG)
+        descriptor = os.open(here, os.O_RDONLY)
+        Mapping(descriptor, PAGE, writable=False).load(0, 1)
+        os.truncate(there, SHORT)
+        lab.crash("mount-0")
+        end = os.lseek(descriptor, 0, os.SEEK_END)
+        expect(end == SHORT, f"a file of {SHORT} bytes ends at {end}")
+
+
+@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=UNMOUNTED)])
+def test_a_bind_mount_on_a_file_outlasts_another_hosts_chmod_and_chown(lab, is_open):
+    lab.up()
+    here, there = lab.paths("config")
+    write_file(there, b"shared")
+    write_file(lab.scratch / "own", b"own")
+    if is_open:
+        os.open(here, os.O_RDONLY)
+    lab.run("mount", "--bind", lab.scratch / "own", here)
+    for change in lambda: os.chmod(there, 0o600), lambda: os.chown(there, 1000, 1000):
+        change()
+        expect(read_file(here) == b"own", "the bind mount is gone")
+
+
+def test_a_file_that_keeps_its_node_has_its_new_mode_at_once(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"secret")
+    os.chmod(there.parent, 0o755)
+    os.chdir(here.parent)
+    node, core = os.open(here, os.O_PATH), max(os.sched_getaffinity(0))
+
+    def apply_old_answers_late():
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while True:
+            os.fstat(node)
+            time.sleep(0.001)
+
+    for _ in range(8):
+        in_process(apply_old_answers_late)
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        for mode in 0o644, 0o600:
+            os.chmod(there, mode)
+            os.seteuid(1000)
+            may_read = os.access("file", os.R_OK, effective_ids=True)
+            os.seteuid(0)
+            expect(may_read == (mode == 0o644), f"access gives {may_read} after chmod {mode:o}")
+            time.sleep(0.003)
