@@ -268,10 +268,11 @@ impl ReplicaHandle {
                 let is_only_staged = theirs == version && fetch(None)? == held;
                 return Some(if is_only_staged { Fate::Unclear } else { Fate::Committed });
             }
-            (Held::Version(_), Some(base)) => fetch(Some(base.version))? == Held::Version(base.version),
+            (Held::Unknown, _) => false,
+            // It may have that version only as staged, and then perhaps no committed one.
+            (_, Some(base)) => fetch(Some(base.version))? == Held::Version(base.version),
             // Each drive purges a tombstone in its own time.
-            (Held::Version(_) | Held::Nothing, None) => true,
-            _ => false,
+            (_, None) => true,
         };
         Some(if has_base { Fate::NeverStaged } else { Fate::Unclear })
     }
