@@ -209,14 +209,18 @@ fn record_overwrite(before: &mut ChunkState, patch: Patch) {
     }
 }
 
-/// Merges the two neighbours among the oldest writes that together span the fewest bytes.
+/// Merges the two neighbours among the oldest writes that together span the fewest bytes. The last write of a chain
+/// version stays named for as long as possible, because nothing else shows that the chain went on from it.
 fn merge_closest(overwrites: &mut Vec<Overwrite>) {
     let span = |pair: &[Overwrite]| {
         pair[0].range.start.min(pair[1].range.start)..pair[0].range.end.max(pair[1].range.end)
     };
-    let spans = overwrites.windows(2).take(MERGED_OVERWRITES).map(span).enumerate();
-    if let Some((first, range)) = spans.min_by_key(|(_, range)| range.len()) {
-        overwrites[first].range = range;
+    let cost = |&first: &usize| {
+        let is_last_of_its_version = overwrites[first + 1].base.chain != overwrites[first + 2].base.chain;
+        if is_last_of_its_version { usize::MAX } else { span(&overwrites[first..]).len() }
+    };
+    if let Some(first) = (0..MERGED_OVERWRITES).min_by_key(cost) {
+        overwrites[first].range = span(&overwrites[first..]);
         overwrites.remove(first + 1);
     }
 }
