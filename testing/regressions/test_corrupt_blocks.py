@@ -522,3 +522,15 @@ def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checks
     lab.kill("storage-1", "storage-2")
     found = attempt(read_file, lab.path(1, "file"))
     expect(found not in versions[:-1], "a read gives the bytes from before a synced write")
+
+
+def test_a_joiner_that_has_patched_a_corrupt_block_saves_that_before_it_is_a_member(lab):
+    data, (*_, tail) = store(lab)
+    lab.kill(tail)
+    corrupt(lab, tail, data, 5)
+    data[5 * BLOCK : 5 * BLOCK + 3] = b"new"
+    write_file(lab.path(0, "file"), b"new", 5 * BLOCK)
+    lab.each("start", tail)
+    wait_until(lambda: tail in lab.members("file"), "the tail is back")
+    lab.kill(tail)
+    expect((lab.drive(tail) / "lost").exists(), "after a restart, nothing would have the block repaired")

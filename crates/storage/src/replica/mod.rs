@@ -359,7 +359,7 @@ impl ReplicaHandle {
             let chain = self.chain();
             if !chain.has_member(self.target.id) {
                 // A joiner's members may be past the old version. They have the new one, from which this is repaired.
-                self.target.lost_chunks.record(self.id, chunk, false);
+                self.note_lost_edge(chunk);
                 return Ok((chain.version == began_in).then(|| reservation.losing_edges()));
             }
             if Instant::now() >= deadline || self.target.has_failed() {
@@ -391,7 +391,7 @@ impl ReplicaHandle {
                 let parts = scope.unpack(&state, payload);
                 drive.install_delta(self.id, chunk, state, &parts).map(|is_intact| {
                     if !is_intact {
-                        self.target.lost_chunks.record(self.id, chunk, false);
+                        self.note_lost_edge(chunk);
                     }
                 })
             }
@@ -404,6 +404,12 @@ impl ReplicaHandle {
             }
             outcome => outcome.map(|()| Event::Installed { chunk, fitted: true }),
         }
+    }
+
+    /// Has the block repaired once this joiner is a member, even if it restarts first. The members have the block, so a
+    /// list that cannot be saved now need not stop the join.
+    fn note_lost_edge(&self, chunk: ChunkId) {
+        let _ = self.save_as_lost(chunk);
     }
 
     /// A joiner that cannot save this must not become a member, as if it had no room for the copy.
