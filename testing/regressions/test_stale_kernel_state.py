@@ -1323,6 +1323,7 @@ def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(l
         here, there = (os.open(lab.path(host, f"{name}/file"), os.O_RDONLY) for host in (0, 1))
         # The removal waits for the third host's lease on the directory, which is withheld after a change.
         time.sleep(2.5)
+        began = time.monotonic()
         lab.path(2, name).stat()
         lab.signal(signal.SIGSTOP, "mount-2")
         arguments = [directory / "other"] * (call == "rename") + [directory / "file"]
@@ -1330,6 +1331,8 @@ def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(l
         is_linked = libc.linkat(there, b"", there, bytes(lab.path(1, f"links/{name}")), AT_EMPTY_PATH) == 0
         assert is_linked or ctypes.get_errno() == errno.ENOENT
         has_overtaken = is_linked and not removal.has_ended()
+        is_held_back = time.monotonic() - began < 0.5 and not is_linked and not removal.has_ended(0.2)
+        expect(not is_held_back, "the link gives ENOENT while the removal is still held back")
         lab.signal(signal.SIGCONT, "mount-2")
         removal.result()
         return has_overtaken and here

@@ -99,15 +99,20 @@ def test_a_stalled_slice_leaves_other_files_alone(lab):
     os.stat(lab.path(0, "other"))
     offsets = [index * CHUNK for index in range(11, 19)]
     # The file is shared for only a second after the header. A host that needs longer waits for the drives.
+    quick_tries = 0
     for trial in range(5):
+        began = time.monotonic()
         reader = os.open(lab.path(1, f"checkpoint-{trial}"), os.O_CREAT | os.O_RDWR)
         os.pwrite(reader, b"header", 0)
         writer = os.open(lab.path(0, f"checkpoint-{trial}"), os.O_RDWR)
         os.pwrite(writer, bytes(CHUNK), 10 * CHUNK)
         lab.signal(signal.SIGSTOP, *lab.servers())
+        quick_tries += time.monotonic() - began < 0.5
         writes = in_thread(lambda writer=writer: [os.pwrite(writer, b"s" * CHUNK, it) for it in offsets])
         if writes.has_ended(10):
             break
+        # One may be due to a machine that was busy only afterwards.
+        assert quick_tries < 2, "slices that began in good time are not buffered"
         lab.signal(signal.SIGCONT, *lab.servers())
         writes.result()
         assert lab.becomes_healthy()
