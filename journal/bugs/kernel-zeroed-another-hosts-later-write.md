@@ -39,8 +39,9 @@ The failure after a `chmod` was last seen at a load of 400. It did not return in
 With [a fix of that time](truncate-held-up-other-hosts.md) taken out, one run of two with such delays showed a page read waiting 5 s for the recall, so that may have been the cause.
 [A raise that was counted too late](slow-raise-hid-a-smaller-size.md) is another possible one, and is fixed too. Neither is proven, so the test keeps its mark.
 
-**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the four tests after it, in `testing/regressions/test_mapped_stores.py`. The last three truncate under modified pages. They are expected to fail, and may pass:
-with only one host's pages modified, one run in thirty failed on a busy machine.
+**Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate` and the six tests after it, in `testing/regressions/test_mapped_stores.py`. The last three truncate under modified pages. They are expected to fail, and may pass:
+with only one host's pages modified, one run in thirty failed on a busy machine. The test of a hidden `stat` may fail too, though it passed 20 runs of 20.
+The slow truncate under one host's page fails despite its mark if over 3 of its 20 turns show zeros. Without the fix 1 to 8 did, and with it none of 800.
 `a_truncate_under_modified_pages_keeps_its_lease_though_a_recall_has_begun` in `crates/catena/tests/files/keepers.rs` plays the kernel, and must pass.
 `test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping` in `test_mapped_stores.py` compares the mapping with the file.
 No test shows a punch whose caller is too slow. The caller would have to stall inside the kernel, between the answer and the zeroing, where no signal stops it.

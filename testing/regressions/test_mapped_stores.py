@@ -640,7 +640,13 @@ def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_rel
     expect_no_zeros_when_found_shorter(lab, call)
 
 
-def expect_no_zeros_when_found_shorter(lab, call):
+@SOMETIMES_ZEROES
+def test_a_mapping_keeps_what_another_host_writes_while_a_hidden_stat_waits_for_a_core(lab):
+    lab.up(mounts=3, hidden_callers=True)
+    expect_no_zeros_when_found_shorter(lab, "fstat", niceness=19)
+
+
+def expect_no_zeros_when_found_shorter(lab, call, niceness=0):
     write_file(lab.path(0, "file"), bytes(PAGE))
     descriptor = os.open(lab.path(0, "file"), os.O_RDONLY)
     look = {
@@ -650,6 +656,7 @@ def expect_no_zeros_when_found_shorter(lab, call):
     }[call]
 
     def keep_looking():
+        os.nice(niceness)
         while True:
             look()
 
@@ -672,7 +679,7 @@ def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(la
     expect_no_passing_zeros(lab, store_and_truncate)
 
 
-def expect_no_zeros_after_slow_truncates(lab, modify):
+def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20):
     """Host 1 writes just after host 0's truncate. `modify` returns what `mapped_by_one_host` does."""
     lab.up()
     done, core = lab.scratch / "done", {random.choice([*os.sched_getaffinity(0)])}
@@ -693,6 +700,7 @@ def expect_no_zeros_after_slow_truncates(lab, modify):
                     return True
         return False
 
+    losses = 0
     for turn in range(20):
         ours, mapping, theirs = modify(f"file-{turn}")
         watcher, truncate = in_process(loses_the_write, mapping), in_process(truncate_on_a_busy_core, ours)
@@ -701,9 +709,13 @@ def expect_no_zeros_after_slow_truncates(lab, modify):
         os.pwrite(theirs, number(5), 64)
         truncate.result()
         done.touch()
-        expect(not watcher.result(), f"in turn {turn}, loads give the other host's write, and then zeros")
+        losses += (is_lost := watcher.result())
         done.unlink()
-        assert os.pread(theirs, 1, 0) + os.pread(theirs, 8, 64) == b"s" + number(5)
+        assert is_lost or os.pread(theirs, 1, 0) + os.pread(theirs, 8, 64) == b"s" + number(5)
+    complaint = f"in {losses} of 20 turns, loads give the other host's write, and then zeros"
+    # The known issue is rare. More is the fixed bug, so this is an `assert`, which no mark excuses.
+    assert losses <= excused_turns, complaint
+    expect(losses == 0, complaint)
 
 
 @known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
@@ -714,7 +726,7 @@ def test_a_slow_truncate_under_a_modified_page_does_not_zero_another_hosts_later
         mapping.store(0, b"s")
         return ours, mapping, theirs
 
-    expect_no_zeros_after_slow_truncates(lab, modify)
+    expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=3)
 
 
 @known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
