@@ -8,8 +8,8 @@
 
 **Cause.** [An earlier fix](fsspec-removes-the-wrong-files.md) asked only whether the whole path existed, and only in `rm` and `mv`. `mv` renamed without looking where a link led.
 
-**Fix.** In every call that expands a path, as much of the path as exists stands for itself. `mv` raises `SameFileError` for a link and its own file.
+**Fix.** In `mv`, `rm`, `cat`, `copy` and `get`, as much of the path as exists stands for itself. `glob` and `fsspec.open_files` still take all of it for a pattern, so use `glob.escape` there. `mv` raises `SameFileError` for a link and its own file.
 
 **Cost.** One lookup for each level of a pattern, and two for the move of a link.
 
-**Test.** `test_a_directory_that_exists_is_not_taken_for_a_pattern` and the two tests after it in `python/tests/test_fsspec.py`.
+**Test.** `test_a_directory_that_exists_is_not_taken_for_a_pattern` and the three tests after it in `python/tests/test_fsspec.py`.

@@ -8,8 +8,8 @@
 
 **Cause.** fsspec's `start_transaction` replaces the transaction without calling its `start`. The end of a transaction did not ask whose drafts it had. Every draft had the default mode.
 
-**Fix.** The second start raises `RuntimeError`, and so does the end of a transaction that was discarded. A child neither commits nor discards its parent's drafts. A draft takes the mode of the file that it will replace, less any rights that a different group would gain.
+**Fix.** The second start raises `RuntimeError`, and so does the end of a transaction that has failed. A child neither commits nor discards its parent's drafts. A draft takes the mode of the file that it will replace, less any rights that a different group would gain.
 
 **Cost.** One lookup for each draft, and a `chmod` if it replaces a file.
 
-**Test.** `test_a_transaction_is_not_started_twice_nor_ended_as_if_it_had_not_failed` and the two tests after it in `python/tests/test_fsspec.py`.
+**Test.** `test_a_transaction_is_not_started_twice_nor_ended_as_if_it_had_not_failed`, the test after it, and `test_a_child_neither_discards_nor_commits_its_parents_drafts` in `python/tests/test_fsspec.py`.

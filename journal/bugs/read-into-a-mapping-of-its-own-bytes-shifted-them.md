@@ -10,6 +10,6 @@
 
 **Fix.** A request whose buffer maps the file that it reads fills memory of its own, which is copied when the whole batch has been read. The kernel says which inode a buffer maps.
 
-**Cost.** None for `bytes`, and a look at the owner of a `bytearray` or numpy array. Other buffers, such as tensors, cost one `open` for each batch and one `ioctl` each. Before Linux 6.11 they cost one reading of `/proc/self/maps` for each batch. Not measured. Only a mapping of the same file, or a process with no `/proc`, pays for a copy.
+**Cost.** None for `bytes`, and a look at the owner of a `bytearray`, `BytesIO` or numpy array. Other buffers, such as tensors, cost one `open` for each batch and one `ioctl` each. Before Linux 6.11 they cost one reading of `/proc/self/maps` for each batch. Not measured. Only a mapping of the same file, or a process with no `/proc`, pays for a copy.
 
 **Test.** `test_a_read_may_move_bytes_within_a_mapping_of_its_file` in `python/tests/test_files.py`.

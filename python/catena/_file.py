@@ -16,7 +16,7 @@ import io
 import os
 import sys
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from operator import index
 from os import O_ACCMODE, O_APPEND, O_RDONLY, SEEK_CUR, SEEK_END, SEEK_SET
 from sys import is_finalizing, modules
@@ -338,109 +338,28 @@ class File(io.BufferedIOBase):
         return self._handle()
 
 
-class Compressed(io.BufferedIOBase):
-    """Writes through a codec. Unlike a codec, it closes its file, which alone can report dropped writes."""
-
-    def __init__(self, file: File, codec: Any) -> None:
-        self._file, self._codec, self.name = file, codec, file.name
-
-    def write(self, data: Any) -> Any:
-        return self._codec.write(data)
-
-    def flush(self) -> None:
-        if not self._codec.closed:
-            self._codec.flush()
-
-    def finish(self) -> None:
-        """Writes the end of the stream. Later writes fail."""
-        if not self._codec.closed:
-            self._codec.close()
-
-    def close(self) -> None:
-        if not self.closed:
-            try:
-                self.finish()
-            finally:
-                self._file.close()
-
-    @property
-    def closed(self) -> bool:
-        return self._file.closed
-
-    def writable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return bool(self._codec.seekable())
-
-    def seek(self, offset: int, whence: int = SEEK_SET) -> int:
-        return int(self._codec.seek(offset, whence))
-
-    def tell(self) -> int:
-        return int(self._codec.tell())
-
-
-def _unclosed(*kinds: type) -> Iterator[Any]:
-    """The wrappers of these kinds around this process's files that are open for writing."""
-    if all(process.is_inherited() for process in list(_writers)):
-        return
-    # `get_objects` leaves out what `gc.freeze` has set aside.
-    gc.unfreeze()
-    # `isinstance` would ask each object for its class, which can run any code.
-    for wrapper in [each for each in gc.get_objects() if issubclass(type(each), kinds)]:
-        # A wrapper raises an error if it is detached, and a subclass may raise any.
-        with suppress(Exception):
-            file = wrapper.buffer if isinstance(wrapper, io.TextIOWrapper) else wrapper
-            file = file.raw if isinstance(file, io.BufferedWriter | io.BufferedRandom) else file
-            file = file._file if isinstance(file, Compressed) else file
-            if (
-                isinstance(file, File)
-                and file.writable()
-                and not (file.closed or file._opener.is_inherited())
-            ):
-                yield wrapper
-
-
-@contextmanager
-def _reporting_loss() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        print(f"catena: writes that were never flushed are lost: {error}", file=sys.stderr)
-    except Exception:
-        # The wrapper is closed, or is a subclass, which may raise any error.
-        pass
-
-
+@atexit.register
 def _flush_wrappers() -> None:
     """Saves what text files and buffers hold for files that were never closed.
 
     Their finalisers would, but those ignore errors, and some never run.
     """
-    for wrapper in _unclosed(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
-        with _reporting_loss():
-            wrapper.flush()
-            # Exit handlers that are older than this one have yet to run.
-            if isinstance(wrapper, io.TextIOWrapper):
-                wrapper.reconfigure(write_through=True)
-
-
-class _AtExit:
-    """`atexit` lets go of this once every handler has run. Only then may a compressed stream be ended."""
-
-    is_exiting = False
-
-    def __del__(self) -> None:
-        # A daemon thread can keep files from their finalisers. Without one, those may still write.
-        if self.is_exiting and len(sys._current_frames()) > 1:
-            _flush_wrappers()
-            for compressed in _unclosed(Compressed):
-                with _reporting_loss():
-                    compressed.finish()
-
-    def begin(self) -> None:
-        self.is_exiting = True
-        _flush_wrappers()
-
-
-atexit.register(_AtExit().begin)
+    if all(process.is_inherited() for process in list(_writers)):
+        return
+    # `get_objects` leaves out what `gc.freeze` has set aside.
+    gc.unfreeze()
+    buffers, texts = (io.BufferedWriter, io.BufferedRandom), io.TextIOWrapper
+    # `isinstance` would ask each object for its class, which can run any code.
+    for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
+        # A wrapper raises an error if it is closed or detached, and a subclass may raise any.
+        with suppress(Exception):
+            file = wrapper.buffer if isinstance(wrapper, texts) else wrapper
+            file = file.raw if isinstance(file, buffers) else file
+            if isinstance(file, File) and file.writable() and not file._opener.is_inherited():
+                try:
+                    wrapper.flush()
+                    # Exit handlers that are older than this one have yet to run.
+                    if isinstance(wrapper, texts):
+                        wrapper.reconfigure(write_through=True)
+                except OSError as error:
+                    print(f"catena: writes that were never flushed are lost: {error}", file=sys.stderr)

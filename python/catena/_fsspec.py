@@ -25,8 +25,8 @@ from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths, stringify_path
 
 from ._client import Client, Path, plain
-from ._file import MARGIN_BYTES, Compressed, File
-from ._transaction import Draft, Transaction
+from ._file import MARGIN_BYTES, File
+from ._transaction import Compressed, Draft, Transaction
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
@@ -153,14 +153,19 @@ class CatenaFileSystem(AbstractFileSystem):
         self.client._session().remove(path, is_directory, levels, copied)
 
     def expand_path(
-        self, path: Path | Iterable[Path], recursive: bool = False, maxdepth: int | None = None, **_: Any
+        self,
+        path: Path | Iterable[Path],
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        assume_literal: bool = False,
+        **_: Any,
     ) -> list[str]:
         """As fsspec's, except that a name which exists is never taken for a pattern."""
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         found: set[str] = set()
         for name in map(self._strip_protocol, [path] if isinstance(path, str | PathLike) else path):
-            if pattern := self._pattern(name):
+            if not assume_literal and (pattern := self._pattern(name)):
                 # The match has used up one level.
                 tops, depth = self.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
             else:
@@ -445,7 +450,10 @@ class CatenaFileSystem(AbstractFileSystem):
         draft = Draft(self.client, plain(path), mode, permissions=0o600)
         try:
             permissions = replaced.st_mode & 0o777
-            if draft.stat().st_gid != replaced.st_gid:
+            try:
+                if draft.stat().st_gid != replaced.st_gid:
+                    self.client._session().chgrp(draft.name, replaced.st_gid)
+            except PermissionError:
                 # Another group gets no more than it had, which is what everybody had.
                 permissions &= 0o707 | (permissions & 0o7) << 3
             self.client.chmod(draft.name, permissions)
@@ -464,7 +472,7 @@ class CatenaFileSystem(AbstractFileSystem):
     def end_transaction(self) -> None:
         """A `with` that has joined the transaction may have ended it already."""
         started, self._started = self._started, None
-        if started is not None and started.has_discarded and not self._intrans:
+        if started is not None and started.has_failed and not self._intrans:
             raise RuntimeError("the transaction has failed, and its files were discarded")
         super().end_transaction()
 

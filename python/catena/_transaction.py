@@ -1,4 +1,4 @@
-"""fsspec's transactions.
+"""fsspec's transactions, and the compressed files that `open` returns.
 
 No file is closed from outside, except to discard it: a text file ignores a `close` once the file under it is
 closed, and so would drop what it still holds without an error.
@@ -17,8 +17,50 @@ from typing import Any
 import fsspec.transaction
 
 from ._client import Client
-from ._file import Compressed, File
+from ._file import File
 from ._process import PerProcess
+
+
+class Compressed(io.BufferedIOBase):
+    """Writes through a codec. Unlike a codec, it closes its file, which alone can report dropped writes."""
+
+    def __init__(self, file: File, codec: Any) -> None:
+        self._file, self._codec, self.name = file, codec, file.name
+
+    def write(self, data: Any) -> Any:
+        return self._codec.write(data)
+
+    def flush(self) -> None:
+        if not self._codec.closed:
+            self._codec.flush()
+
+    def finish(self) -> None:
+        """Writes the end of the stream. Later writes fail."""
+        if not self._codec.closed:
+            self._codec.close()
+
+    def close(self) -> None:
+        if not self.closed:
+            try:
+                self.finish()
+            finally:
+                self._file.close()
+
+    @property
+    def closed(self) -> bool:
+        return self._file.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return bool(self._codec.seekable())
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return int(self._codec.seek(offset, whence))
+
+    def tell(self) -> int:
+        return int(self._codec.tell())
 
 
 class Draft(File):
@@ -71,7 +113,7 @@ class Transaction(fsspec.transaction.Transaction):
     def __init__(self, fs: Any, **options: Any) -> None:
         super().__init__(fs, **options)
         self._pid, self._has_started = os.getpid(), False
-        self.has_discarded = False
+        self.has_failed = False
         self._locks: PerProcess[None] = PerProcess()
 
     def start(self) -> None:
@@ -82,6 +124,10 @@ class Transaction(fsspec.transaction.Transaction):
         if not self.fs._intrans:
             self._pid = os.getpid()
             super().start()
+
+    def __exit__(self, kind: type[BaseException] | None, *details: Any) -> None:
+        self.has_failed |= kind is not None
+        super().__exit__(kind, *details)
 
     def add(self, draft: Draft) -> None:
         with self._locks.here().lock:
@@ -102,7 +148,7 @@ class Transaction(fsspec.transaction.Transaction):
                 self.files.popleft()
         finally:
             while self.files:
-                self.has_discarded = True
+                self.has_failed |= commit
                 # A forked child, which leaves the `with` as it exits, keeps away from its parent's drafts.
                 if not (draft := self.files.popleft())._opener.is_inherited():
                     with suppress(OSError):

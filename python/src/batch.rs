@@ -117,7 +117,7 @@ pub fn read<'py>(
             // SAFETY: `targets` keeps the memory, which is writable and overlaps no other. As for `os.readv`,
             // the caller leaves it alone meanwhile.
             let into = unsafe { slice::from_raw_parts_mut(span.start, span.end.addr() - span.start.addr()) };
-            let is_own = matches!(targets[request], Target::New(..)) || is_on_heap(target)?;
+            let is_own = matches!(targets[request], Target::New(..)) || is_on_heap(target).unwrap_or(false);
             if !is_own && mappings.may_map(&span, file.get().inode()) {
                 copies.push((request, Buffer::new(into.len()), into));
             } else {

@@ -53,6 +53,14 @@ impl Identity {
         }
     }
 
+    pub fn check_may_give_group(&self, inode: &Attributes, gid: u32) -> Result<()> {
+        if inode.uid == self.uid && self.is_in(gid) || self.has(CapabilitySet::CHOWN) {
+            Ok(())
+        } else {
+            Err(Errno::PERM.into())
+        }
+    }
+
     pub fn check_may_remove(&self, directory: &Attributes, victim: &Attributes) -> Result<()> {
         self.check(directory, WRITE | SEARCH)?;
         if directory.permissions & STICKY == 0 || directory.uid == self.uid {

@@ -12,7 +12,7 @@ use pyo3::types::{PyByteArray, PyMemoryView};
 
 const MAPS: &str = "/proc/self/maps";
 
-/// Whether a `bytearray` or a numpy array has allocated this memory, which saves asking the kernel.
+/// Whether a `bytearray`, a `BytesIO` or a numpy array has allocated this memory, which saves asking the kernel.
 pub fn is_on_heap(object: &Bound<'_, PyAny>) -> PyResult<bool> {
     let python = object.py();
     if object.is_instance_of::<PyByteArray>() {
@@ -24,7 +24,7 @@ pub fn is_on_heap(object: &Bound<'_, PyAny>) -> PyResult<bool> {
         Ok(flags.getattr(intern!(python, "owndata"))?.is_truthy()?
             || is_on_heap(&object.getattr(intern!(python, "base"))?)?)
     } else {
-        Ok(false)
+        Ok(object.get_type().name()? == "_BytesIOBuffer")
     }
 }
 

@@ -194,6 +194,15 @@ impl<'a> Paths<'a> {
         if are_links { Ok(()) } else { Err(Errno::STALE.into()) }
     }
 
+    /// For a draft, which is no link and has no set-ID bits to clear.
+    pub fn chgrp(&self, path: &[u8], gid: u32) -> Result<()> {
+        let inode = self.walk(path, false)?.existing()?;
+        self.identity.check_may_give_group(&inode, gid)?;
+        let changes =
+            AttributeChanges { gid: Some(gid), if_owned_by: Some(inode.owners()), ..Default::default() };
+        self.backend.client()?.setattr(inode.inode, None, changes).map(drop)
+    }
+
     pub fn chmod(&self, path: &[u8], permissions: u16) -> Result<()> {
         let inode = self.walk(path, true)?.existing()?;
         self.identity.check_owns(&inode)?;

@@ -179,6 +179,10 @@ impl Session {
         self.by_path(python, &path, |paths, path| paths.readlink(path)).map(OsString::from_vec)
     }
 
+    fn chgrp(&self, python: Python<'_>, path: OsString, gid: u32) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.chgrp(path, gid))
+    }
+
     fn chmod(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
         self.by_path(python, &path, |paths, path| paths.chmod(path, mode))
     }

@@ -1,7 +1,9 @@
 """Files and batches, and the mount's promises as they apply to them."""
 
+import ctypes
 import errno
 import io
+import mmap
 import os
 import random
 import re
@@ -365,6 +367,19 @@ def test_a_read_may_move_bytes_within_a_mapping_of_its_file(home, mounted, lengt
             process.kill()
     expected = data[:target] + data[source : source + length] + data[target + length :]
     assert (mounted[1] / "f").read_bytes() == expected
+
+
+def test_a_read_to_the_end_does_not_ask_the_kernel_for_the_mappings(client, home, mounted):
+    (mounted[0] / "f").write_bytes(b"data")
+    libc, in_open = ctypes.CDLL(None), 0x20
+    with client.open(f"{home}/f") as file, open(libc.inotify_init1(os.O_NONBLOCK), "rb", 0) as opens:
+        # An open file keeps its inode, which /proc could otherwise replace.
+        with open("/proc/self/maps") as maps:
+            assert libc.inotify_add_watch(opens.fileno(), maps.name.encode(), in_open) >= 0
+            assert file.read() == b"data"
+            assert not opens.read(4096)
+            file.pread_into(mmap.mmap(-1, 4), 0)
+            assert opens.read(4096)
 
 
 def drop_a_write(home, mounted, then):

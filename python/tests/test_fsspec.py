@@ -196,6 +196,11 @@ def test_a_name_that_exists_is_read_and_copied_as_any_other(fs, home, tmp_path):
     assert (tmp_path / "b").read_bytes() == (tmp_path / "new/a[1]").read_bytes() == b"mine"
 
 
+def test_a_name_that_is_said_to_be_literal_is_not_taken_for_a_pattern(fs, home):
+    fs.pipe(f"{home}/a1", b"")
+    assert fs.expand_path(f"{home}/a[1]", assume_literal=True) == [f"{home}/a[1]"]
+
+
 def test_a_link_is_not_moved_over_its_own_file(fs, home):
     fs.pipe(f"{home}/store/f", b"kept")
     fs.symlink("store/f", f"{home}/f")
@@ -315,6 +320,38 @@ def test_a_transaction_keeps_the_mode_of_a_file_that_it_replaces(fs, home, mode)
     assert (fs.cat(f"{home}/f"), fs.info(f"{home}/f")["mode"] & 0o777) == (b"new", mode)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user takes root")
+@pytest.mark.parametrize("groups, expected", [([2000], (2000, 0o640)), ([], (1000, 0o600))])
+def test_a_transaction_keeps_the_group_if_the_writer_is_in_it(fs, home, mounted, groups, expected):
+    def replace():
+        # This also connects, while the child may still read the credentials.
+        fs.chmod(home, 0o777)
+        os.setgroups(groups)
+        os.setegid(1000)
+        os.seteuid(1000)
+        with fs.transaction:
+            fs.pipe(f"{home}/f", b"new")
+
+    fs.pipe(f"{home}/f", b"old")
+    fs.chmod(f"{home}/f", 0o640)
+    os.chown(mounted[0] / "f", 1000, 2000)
+    Child(replace).result()
+    info = fs.info(f"{home}/f")
+    assert (info["gid"], info["mode"] & 0o777) == expected
+
+
+def test_the_end_of_a_transaction_tells_a_failure_from_a_rollback(fs, home):
+    fs.start_transaction()
+    fs.pipe(f"{home}/f", b"")
+    fs.transaction.complete(commit=False)
+    fs.end_transaction()
+    fs.start_transaction()
+    with pytest.raises(ZeroDivisionError), fs.transaction:
+        raise ZeroDivisionError
+    pytest.raises(RuntimeError, fs.end_transaction)
+    assert fs.ls(home) == []
+
+
 def test_a_child_neither_discards_nor_commits_its_parents_drafts(fs, home):
     with fs.transaction as transaction:
         fs.pipe(f"{home}/f", b"new")
@@ -330,14 +367,18 @@ def test_a_zip_archive_is_not_appended_to(fs, home):
 
 
 @pytest.mark.parametrize("compression", ["gzip", "xz", "zip"])
-def test_exit_ends_a_compressed_file_that_a_daemon_thread_keeps(fs, home, compression):
+def test_a_finaliser_may_write_to_a_compressed_file_beside_a_daemon_thread(fs, home, compression):
     program = f"""
-import atexit, sys, threading, time
-atexit.register(lambda: file.write(" and late"))
-import fsspec
-file = fsspec.filesystem("catena").open("{home}/f", "w", compression="{compression}")
-file.write("early")
-threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
+import fsspec, threading
+class Log:
+    def __init__(self):
+        self.file = fsspec.filesystem("catena").open("{home}/f", "w", compression="{compression}")
+    def __del__(self):
+        self.file.write(" and late")
+        self.file.close()
+log = Log()
+log.file.write("early")
+threading.Thread(target=threading.Event().wait, daemon=True).start()
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
     with fs.open(f"{home}/f", compression=compression) as file:

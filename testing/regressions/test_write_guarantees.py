@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import functools
+import gzip
 import os
 import re
 import select
@@ -813,3 +814,21 @@ def test_python_saves_what_a_late_exit_handler_writes_to_a_buffer(lab):
     found = lab.path(1, "log").read_bytes()
     assert found.startswith(b"first ")
     expect(found == b"first last", f"the program ended with status 0, and its file holds {found}")
+
+
+UNCLOSED_GZIP = """
+import catena, threading, time
+file = catena.CatenaFileSystem().open("/log", "w", compression="gzip")
+file.write("text")
+threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
+"""
+
+
+@known_issue("python-exit-leaves-a-compressed-file-unended")
+def test_python_ends_a_compressed_file_that_a_daemon_thread_keeps_at_exit(lab):
+    lab.up()
+    assert lab.spawn_python(UNCLOSED_GZIP).result(60).status == 0
+    found = None
+    with contextlib.suppress(EOFError):
+        found = gzip.decompress(lab.path(1, "log").read_bytes())
+    expect(found == b"text", f"the program ended with status 0, and its file gives {found}")
