@@ -115,6 +115,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |
 | [An outage of meta cost a volume's only host its unsynced writes](outage-of-meta-cost-the-only-host-its-writes.md) | lost data |
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
+| [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: one text wrapper's error kept the others from being saved at exit](python-one-wrapper-kept-others-from-being-saved.md) | lost data |

@@ -13,6 +13,7 @@ The mount raised all nodes for another host's growth, but none for its own.
 
 **Fix.** Before the mount answers a write, a truncate, a `fallocate` or a copy, it raises the other nodes of a file that it follows, as it does for another host.
 It first drops their last page, so that stores past the old end do not become part of the file. Shrinking, punching and zeroing already dropped the pages of all nodes.
+That fix was incomplete when both nodes grew at once: [a write that was answered during a raise called it off](own-write-called-off-a-raise.md). That is fixed too.
 
 **Cost.** Only for a file that has an alias. A long write is no longer answered early. If the file is also open for reading, each of those calls fetches its size,
 which asks meta if other hosts write it too. Two calls that extend it through different nodes at once can wait 10 ms for each other's inode lock. Not measured.

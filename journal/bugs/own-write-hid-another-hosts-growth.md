@@ -9,6 +9,7 @@
 **Cause.** That host had just answered a write of its own, which ended further on, and so raised nothing. But the kernel counts a write only when its caller next gets a core.
 
 **Fix.** If a [follower](../followed-sizes.md) has written the file and believes that its kernel has the announced size, it looks at the kernel's size, and raises it if need be. Looking needs root.
+That fix was incomplete, since it looked only once: [a write that was answered during a raise called it off](own-write-called-off-a-raise.md). That is fixed too.
 
 **Cost.** A thread and a request for each such announcement.
 

@@ -3,6 +3,7 @@
 import itertools
 import os
 
+import pytest
 from harness import MIB, PAGE, Mapping, attempt, checked, expect, in_thread, libc, read_file, write_file
 
 ZERO_RANGE = 16
@@ -94,6 +95,29 @@ def test_a_file_can_be_extended_through_two_nodes_at_once(lab):
         call.result()
     found = read_file(there)[::PAGE]
     expect(found == b"s" * 100, f"the pages begin with {found}")
+
+
+@pytest.mark.parametrize("second_writer", ["alias", "other host"])
+def test_a_returned_write_is_inside_the_file_while_another_extends_it(lab, second_writer):
+    def extend(file, reader):
+        sink, missed = os.memfd_create("sent"), []
+        for _ in range(40):
+            end = next(ends)
+            assert os.pwrite(file, b"w" * 500, end - 500) == 500
+            if reader is not None and os.sendfile(sink, reader, end - 1, 1) != 1:
+                missed.append(end)
+        return missed
+
+    lab.up()
+    for name in range(8):
+        older, newer, there = opened_twice(lab, str(name), renamed)
+        ends = itertools.count(OLD_SIZE + 500, 500)
+        if second_writer == "alias":
+            calls = [in_thread(extend, newer, older), in_thread(extend, older, newer)]
+        else:
+            calls = [in_thread(extend, newer, None), in_thread(extend, os.open(there, os.O_WRONLY), newer)]
+        missed = [end for call in calls for end in call.result()]
+        expect(not missed, f"sendfile stops short of the writes that end at {missed}")
 
 
 def test_sendfile_of_the_last_page_ends_whichever_other_nodes_have_pages(lab):

@@ -5,7 +5,7 @@
 //! [follows](Client::follow_size) those files, and the other host's call waits for the raise. The sizes are also fetched
 //! once a second, since nothing is announced by the previous release, or to a host that is cut off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -140,12 +140,15 @@ impl Growth {
         }
         let (fetched_after, is_meant) = (Instant::now(), |&node: &u64| Some(node) != extended);
         let Ok(found) = getattr() else { return };
+        let (checked_at, mut short) = (Instant::now(), Vec::new());
         if is_current {
             self.files.void_smaller_sizes(inode, found.size, fetched_after);
             let remembered = |node| is_meant(&node).then(|| self.remembered_size(inode, node))?;
-            self.files.check_min_sizes(inode, found.size, remembered);
+            short = self.files.check_min_sizes(inode, found.size, remembered);
         }
-        for node in self.files.nodes_to_raise(inode, found.size).into_iter().filter(is_meant) {
+        let mut nodes = BTreeSet::from_iter(self.files.nodes_to_raise(inode, found.size));
+        nodes.extend(&short);
+        for node in nodes.into_iter().filter(is_meant) {
             // Another host's call has had the pages dropped already.
             if extended.is_some() {
                 self.files.drop_last_page(node, found.size);
@@ -156,7 +159,8 @@ impl Growth {
                 let lock = self.exclude_writes(inode, node);
                 if is_outdated() { Err(Errno::STALE) } else { Ok(lock) }
             };
-            let _ = self.files.raise_for_other_host(node, fetch, take_lock);
+            let short_at = short.contains(&node).then_some(checked_at);
+            let _ = self.files.raise_for_other_host(node, short_at, fetch, take_lock);
         }
     }
 

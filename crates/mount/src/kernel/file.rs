@@ -126,6 +126,11 @@ impl KernelFile {
         self.forced_updates_begun > self.forced_updates_answered
     }
 
+    /// Whether `min_size` may include a write that was answered after `time`, and that the kernel has yet to count.
+    pub fn is_written_since(&self, time: Option<Instant>) -> bool {
+        time.is_some() && self.written_at >= time
+    }
+
     /// Whether the caller of the last forced update may have yet to apply it, and `/proc` cannot tell. It holds the inode
     /// lock until then.
     pub fn may_be_forced_unseen(&self) -> bool {

@@ -560,7 +560,7 @@ impl Files {
                     self.device.drop_attributes(node);
                 }
             });
-            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), fetch, drop)?;
+            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), None, fetch, drop)?;
         }
         Ok(())
     }
@@ -570,6 +570,7 @@ impl Files {
         &self,
         node: u64,
         before: Option<KernelFile>,
+        short_at: Option<Instant>,
         fetch: impl FnOnce() -> Result<Attributes>,
         raised: impl FnOnce(u64),
     ) -> Result<()> {
@@ -580,7 +581,7 @@ impl Files {
                 raised(size);
             }
         };
-        self.fetch_and_raise(node, 0, before, fetch, raise).map(drop)
+        self.fetch_and_raise(node, 0, before, short_at, fetch, raise).map(drop)
     }
 
     /// Call before the size is raised for another host, even if the kernel has it already. A raise that changes nothing
@@ -597,10 +598,12 @@ impl Files {
 
     /// Raises the size while another host may be waiting. If a forced update is slow, its older size can undo this, and
     /// [`Self::take_overtaken_update`] says so afterwards. `take_lock` tries to get the kernel's inode lock, and fails
-    /// if the size is not to be raised after all.
+    /// if the size is not to be raised after all. `short_at` is when [`Self::check_min_sizes`] found the node too short:
+    /// this host's writes since then do not make the raise needless.
     pub fn raise_for_other_host(
         &self,
         node: u64,
+        short_at: Option<Instant>,
         fetch: impl FnOnce() -> Result<Attributes>,
         take_lock: impl FnOnce() -> Result<Option<InodeLock>>,
     ) -> Result<()> {
@@ -621,7 +624,7 @@ impl Files {
         // The lock comes last, so that no write waits on its account for meta, or for another thread to get a core.
         let fetch_and_lock = || {
             let attributes = fetch()?;
-            if self.may_be_shorter_than(node, attributes.size)
+            if self.get(node).is_some_and(|it| it.min_size < attributes.size || it.is_written_since(short_at))
                 && forcing.forcing_thread.is_none_or(|it| self.await_progress(it, forcing.forcing_user))
                 && let Some(lock) = take_lock()?
             {
@@ -631,7 +634,7 @@ impl Files {
             }
             Ok(attributes)
         };
-        self.raise_to_true_size(node, before, fetch_and_lock, |size| {
+        self.raise_to_true_size(node, before, short_at, fetch_and_lock, |size| {
             if let Some((at_lock, _lock)) = locked.take() {
                 self.change(node, |file| file.sizes.note_locked_raise(at_lock, size));
             }
@@ -662,15 +665,26 @@ impl Files {
     }
 
     /// The kernel counts a write only when its caller next runs, which another host's write must not depend on. So this
-    /// lowers the bound of each node that has been written, and whose size is still below `size`.
-    pub fn check_min_sizes(&self, inode: InodeId, size: u64, remembered_size: impl Fn(u64) -> Option<u64>) {
-        for node in self.nodes.all(inode) {
-            if self.get(node).is_some_and(|file| file.written_at.is_some() && file.min_size >= size)
+    /// lowers the bound of each node that has been written, and whose size is still below `size`. Returns the nodes that
+    /// may be too short, since the next write can lift their bounds again.
+    pub fn check_min_sizes(
+        &self,
+        inode: InodeId,
+        size: u64,
+        remembered_size: impl Fn(u64) -> Option<u64>,
+    ) -> Vec<u64> {
+        let is_short = |&node: &u64| {
+            let Some(file) = self.get(node) else { return false };
+            if file.written_at.is_some()
+                && file.min_size >= size
                 && let Some(remembered) = remembered_size(node).filter(|&it| it < size)
             {
                 self.change(node, |file| file.min_size = file.min_size.min(remembered));
+                return true;
             }
-        }
+            file.min_size < size
+        };
+        self.nodes.all(inode).into_iter().filter(is_short).collect()
     }
 
     /// For a node of any kind.
@@ -881,7 +895,7 @@ impl Files {
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Attributes> {
         let before = self.after_forced_update(node, Duration::MAX);
-        self.fetch_and_raise(node, thread, before, fetch, |size| self.device.raise_size(node, size))
+        self.fetch_and_raise(node, thread, before, None, fetch, |size| self.device.raise_size(node, size))
     }
 
     pub(super) fn fetch_and_raise(
@@ -889,6 +903,7 @@ impl Files {
         node: u64,
         thread: u32,
         before: Option<KernelFile>,
+        short_at: Option<Instant>,
         fetch: impl FnOnce() -> Result<Attributes>,
         raise_size: impl FnOnce(u64),
     ) -> Result<Attributes> {
@@ -902,7 +917,7 @@ impl Files {
         });
         let now = self.get(node).unwrap_or_else(|| before.clone());
         let min_size = before.min_size.max(now.min_size).min(now.min_size_before_growth.unwrap_or(u64::MAX));
-        if min_size < size {
+        if min_size < size || now.is_written_since(short_at) {
             let is_applied = before
                 .forcing_thread
                 .filter(|&forcing_thread| forcing_thread != thread && now.forcing_thread.is_some())

@@ -360,7 +360,22 @@ fn a_slow_raise_does_not_count_if_the_kernel_has_learned_a_smaller_size_since() 
     for (meanwhile, may_be_shorter) in [(short_read, true), (stat, true), (|_, _| (), false)] {
         let process = Process::first();
         let (files, node) = (&process.files, process.look_up("file", &file(8)));
-        files.fetch_and_raise(node, 0, files.get(node), || Ok(file(72)), |_| meanwhile(files, node)).unwrap();
+        files
+            .fetch_and_raise(node, 0, files.get(node), None, || Ok(file(72)), |_| meanwhile(files, node))
+            .unwrap();
         assert_eq!(files.may_be_shorter_than(node, 72), may_be_shorter);
     }
+}
+
+#[test]
+fn an_own_write_after_the_check_does_not_call_off_a_raise_for_another_host() {
+    let process = Process::first();
+    let (files, node) = (&process.files, process.look_up("file", &file(8)));
+    let checked_at = Some(Instant::now());
+    assert_eq!(files.check_min_sizes(FILE, 16, |_| None), [node]);
+    files.note_write(node, 1, 16..24, false);
+    let mut raised = None;
+    let raise = |size| raised = Some(size);
+    files.fetch_and_raise(node, 0, files.get(node), checked_at, || Ok(file(24)), raise).unwrap();
+    assert_eq!(raised, Some(24));
 }
