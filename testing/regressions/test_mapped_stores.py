@@ -285,6 +285,7 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     def write_backs():
         return metric(lab, "mount-0", 'catena_mount_call_seconds_count{kind="write"}')
 
+    seconds_without_a_core = lab.time_waits_for_a_core("mount-0")
     writer, scans = in_process(write), [in_process(scan, start * PAGE) for start in range(4)]
     # In a drop the mappings wait, while the kernel writes page after page back at the machine's pace. So once
     # each mapping has made a pass, drops are limited by their write-backs, and only the rest by time.
@@ -296,7 +297,7 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
             seconds += time.monotonic() - began
     expect(isinstance(writes := writer.outcome(0), int), f"the writer ends with {writes!r}")
     # Drops have no excuse but a busy machine.
-    whole, waits = time.monotonic() - first_began, lab.seconds_without_a_core("mount-0")
+    whole, waits = time.monotonic() - first_began, seconds_without_a_core()
     expect(whole - waits < 40, f"the writes took {whole:.0f} s, and waits for a core explain {waits:.0f} s")
     outcomes = [call.outcome(40) for call in scans]
     expect(outcomes == [None] * 4, f"the mappings end with {outcomes}")

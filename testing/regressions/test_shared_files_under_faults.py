@@ -60,6 +60,7 @@ def expect_that_all_end(calls, what):
 def test_a_shared_checkpoint_that_fills_the_cluster_ends_and_succeeds_once_there_is_room(lab, is_sized_first):
     began = time.monotonic()
     lab.up("--drive-gib=1", servers=1, mounts=HOSTS)
+    seconds_without_a_core = lab.time_waits_for_a_core("storage-0", *(f"mount-{it}" for it in range(HOSTS)))
     fillers, data = [], os.urandom(16 * MIB)
     while attempt(write_file, filler := lab.path(0, f"filler-{len(fillers)}"), data) is None:
         fillers.append(filler)
@@ -100,8 +101,7 @@ def test_a_shared_checkpoint_that_fills_the_cluster_ends_and_succeeds_once_there
     wait_until(lambda: attempt(write_file, lab.path(0, "probe"), data * 20) is None, "the space is free")
     outcomes = checkpoint("fits")
     expect(not any(outcomes), f"once there is room, the ranks give {outcomes}")
-    waits = lab.seconds_without_a_core("storage-0", *(f"mount-{host}" for host in range(HOSTS)))
-    whole = time.monotonic() - began
+    whole, waits = time.monotonic() - began, seconds_without_a_core()
     expect(whole - waits < 240, f"the test took {whole:.0f} s, and waits for a core explain {waits:.0f} s")
 
 

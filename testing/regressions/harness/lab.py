@@ -8,10 +8,11 @@ import shlex
 import shutil
 import signal
 import sys
+import time
 import urllib.request
 from pathlib import Path
 
-from .calls import wait_until
+from .calls import in_thread, wait_until
 from .commands import Command
 
 COMMAND_SECONDS = 120
@@ -118,14 +119,25 @@ class Lab:
         is_ours = session == first["id"] and (pid != session or start_tick == first["start_tick"])
         return is_ours and (state not in "ZX" or threads > 1)
 
-    def seconds_without_a_core(self, *nodes):
-        """How long the nodes' present threads have been ready to run, but have had to wait."""
-        nanoseconds = 0
-        for node in nodes:
-            for thread in Path(f"/proc/{self.pid(node)}/task").iterdir():
-                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    nanoseconds += int((thread / "schedstat").read_text().split()[1])
-        return nanoseconds / 1e9
+    def time_waits_for_a_core(self, *nodes):
+        """Returns a function that gives how long, from now on, the nodes' threads have waited for a core.
+
+        Threads wait side by side, so each second counts for at most a second.
+        """
+        pids, intervals = [self.pid(node) for node in nodes], []
+
+        def watch():
+            before, began = waits_for_a_core(pids), time.monotonic()
+            while True:
+                time.sleep(1)
+                after, now = waits_for_a_core(pids), time.monotonic()
+                waited = sum(max(seconds - before.get(thread, 0), 0) for thread, seconds in after.items())
+                intervals.append(min(waited, now - began))
+                before, began = after, now
+
+        in_thread(watch)
+        # Threads that have ended excuse nothing.
+        return lambda: min(sum(intervals), sum(waits_for_a_core(pids).values()))
 
     def command_line(self, node):
         return Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")[:-1]
@@ -243,6 +255,16 @@ def is_stopped(pid):
         return all(process_fields(thread)[0] not in "RS" for thread in os.listdir(f"/proc/{pid}/task"))
     except (FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{pid}").exists()
+
+
+def waits_for_a_core(pids):
+    """For each thread of these processes, the seconds that it has been ready to run, but has had to wait."""
+    waits = {}
+    for pid in pids:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                waits[thread.name] = int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return waits
 
 
 def process_fields(pid):
