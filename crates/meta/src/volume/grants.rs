@@ -155,7 +155,7 @@ impl Volume {
             } else if self.tree.writers_of(inode).any(|writer| self.tree.is_expired(writer)) {
                 // Hosts that fell silent together get time to return together.
                 let due = self.unshare_at.get(&inode).copied();
-                let due = due.or(self.is_used(inode).then_some(self.now.moment + RECONNECTION_TIME));
+                let due = due.or(self.users(inode).next().map(|_| self.now.moment + RECONNECTION_TIME));
                 match due {
                     Some(due) if self.now.moment < due => _ = still_due.insert(inode, due),
                     Some(_) => self.unshare(inode),
@@ -185,18 +185,19 @@ impl Volume {
     }
 
     /// For a session that has just expired. Other holders of shared leases use the file without asking meta, so the
-    /// session's late writes could overwrite theirs unless it loses its lease now. If they are all silent too,
+    /// session's late writes could overwrite theirs unless it loses its lease now. If they are all silent too, or have just been,
     /// [`Self::unshare_uncontended`] does that a little after one of them is heard again.
     pub(super) fn unshare_if_used_without(&mut self, inode: InodeId, expired: ClientId) {
-        if self.tree.writers.contains(&(inode, expired)) && self.is_used(inode) {
+        let is_steady = |user| !self.has_just_returned(user);
+        if self.tree.writers.contains(&(inode, expired)) && self.users(inode).any(is_steady) {
             self.unshare(inode);
         }
     }
 
-    /// Whether a client that is being heard has a shared lease.
-    fn is_used(&self, inode: InodeId) -> bool {
+    /// The clients that have a shared lease, and are being heard.
+    fn users(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
         let holders = |right| self.leases.holders_of(inode, right);
-        holders(Right::SharedRead).chain(holders(Right::SharedWrite)).any(|it| self.is_heard(it))
+        holders(Right::SharedRead).chain(holders(Right::SharedWrite)).filter(|&it| self.is_heard(it))
     }
 
     /// Recalls the shared leases. No call waits for that, so the file is not blocked.

@@ -257,13 +257,14 @@ impl Volume {
             expired.any(|&(inode, _)| self.tree.writers.contains(&(inode, caller)))
         };
         let now = self.now.moment;
-        let has_just_returned = self.sessions.get(&caller).is_some_and(|it| now < it.awaits_others_until);
         let has_stake = || {
             let holders = self.tree.writers.iter().chain(self.tree.early_appends.keys()).map(|&(_, it)| it);
             let lockers = self.tree.locks.values().flatten().map(|lock| lock.client);
             holders.chain(lockers).any(|client| self.tree.is_expired(client))
         };
-        if now < self.sessions.no_calls_before && has_stake() || has_just_returned && shares_a_file() {
+        if now < self.sessions.no_calls_before && has_stake()
+            || self.has_just_returned(caller) && shares_a_file()
+        {
             return Err(self.wait_for_time());
         }
         Ok(())
@@ -399,6 +400,10 @@ impl Volume {
     /// expires.
     pub fn postpone_expiry(&mut self, now: Moment) {
         self.sessions.no_expiry_before = now + RECONNECTION_TIME;
+    }
+
+    pub(super) fn has_just_returned(&self, client: ClientId) -> bool {
+        self.sessions.get(&client).is_some_and(|it| self.now.moment < it.awaits_others_until)
     }
 
     /// Whether the session is neither expired nor silent.

@@ -221,6 +221,22 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
 }
 
 #[test]
+fn a_shared_writer_has_time_to_return_although_another_was_back_just_before_it_expired() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    for client in [A, B, A, B, A] {
+        rig.info(client, acquire(inode, Want::Write));
+    }
+    [A, B].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
+    rig.pass(LEASE_EXPIRES_AFTER - SECOND);
+    rig.peer(A).behaviour = Behaviour::Manual;
+    rig.pass(2 * SECOND);
+    assert!(rig.volume.tree.is_expired(B) && rig.volume.tree.writers.contains(&(inode, B)));
+    rig.pass(4 * SECOND);
+    assert!(!rig.volume.tree.writers.contains(&(inode, B)));
+}
+
+#[test]
 fn a_session_that_never_returns_ends() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
