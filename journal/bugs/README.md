@@ -23,6 +23,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
@@ -70,7 +71,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
-| [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
 | [During an upgrade, a `chmod` or a `stat` zeroed another host's later write](chmod-zeroed-a-later-write-during-an-upgrade.md) | lost data |

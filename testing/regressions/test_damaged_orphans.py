@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from harness import (
@@ -11,6 +12,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -128,3 +130,34 @@ def test_a_lone_survivors_bad_copy_of_a_staged_write_gives_an_error_and_not_old_
     expect(isinstance(found, OSError), f"the bad block reads as {summary(found)}")
     found = write.read(128 * KIB, 32 * KIB)
     expect(found == write.new[128 * KIB : 160 * KIB], f"the good block reads as {summary(found)}")
+
+
+# The power must fail before the head has recorded the commit, which takes it 50 ms.
+@known_issue("bad-copy-of-an-unfinished-write-spread", sometimes=True)
+def test_a_synced_write_that_a_late_drive_has_outlives_trust_in_a_bad_copy_and_an_old_one(lab):
+    lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
+    old, patch = os.urandom(MIB), os.urandom(512 * KIB)
+    write_file(lab.path(0, "file"), old)
+    head, middle, tail = members = lab.members("file")
+    descriptor = os.open(lab.path(0, "file"), os.O_RDWR)
+    time.sleep(1.5)  # Nothing shows when the first write's commit has been recorded.
+    lab.copy_disks(middle)
+    os.pwrite(descriptor, patch, 0)
+    os.fsync(descriptor)
+    lab.signal(signal.SIGSTOP, *members)
+    lab.power_cut(*members)
+    if lab.find_on_drive(head, patch[:64]) >= 0:
+        lab.flip_bit(head, patch[:64])
+    lab.roll_back(middle)
+    lab.each("start", head, middle)
+    read = in_thread(read_file, lab.path(1, "file"), 256 * KIB, 4 * KIB)
+
+    def trust():
+        lab.admin("trust", "--drives-are-current", check=False)
+        return read.has_ended(2)
+
+    eventually(trust, 40)
+    lab.each("start", tail)
+    lab.becomes_healthy(20)
+    found = attempt(read_file, lab.path(1, "file"), 256 * KIB, 4 * KIB)
+    expect(found != old[256 * KIB : 260 * KIB], "a read gives the bytes from before a synced write")
