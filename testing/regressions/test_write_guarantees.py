@@ -721,6 +721,36 @@ def test_writers_of_slices_that_are_cut_off_together_keep_their_writes(lab):
     expect(outcomes == [None] * 3 and kept == [6] * 3, f"fsync gives {outcomes}, and MiB kept of 6: {kept}")
 
 
+def test_a_frozen_hosts_write_to_a_shared_file_is_not_redone_over_another_hosts(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(2, "file"), b"0" * MIB)
+    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
+
+    def keep_sharing():
+        while True:
+            os.pwrite(there, b"2", 6000)
+            time.sleep(0.01)
+
+    in_thread(keep_sharing)
+    for descriptor in [there, here] * 50:
+        began = time.monotonic()
+        os.pwrite(descriptor, b"1", 5000)
+    for server in lab.servers():
+        lab.do("cut", "mount-0", "--from", server)
+    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    if time.monotonic() - began > 0.9:
+        pytest.skip("the machine is so slow that the host may have given its idle lease back")
+    lab.do("cut", "mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    os.pwrite(there, b"kept", 0)
+    os.fsync(there)
+    lab.do("heal", "mount-0")
+    lab.signal(signal.SIGCONT, "mount-0")
+    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
+
+
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.up()
     here, there = lab.paths("file")

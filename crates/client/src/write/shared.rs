@@ -91,9 +91,16 @@ impl Core {
         let errors = outcomes.into_iter().filter_map(Result::err);
         if let Some(error) = errors.min_by_key(|error| error.is_refusal(&Refusal::Fenced)) {
             let is_fenced = error.is_refusal(&Refusal::Fenced);
+            // The fence may be there because this host was silent. Only a rejoin that still claims the lease finds that
+            // out, and the write must then fail instead of being redone over another host's.
+            let rejoined = match is_fenced && !inode.session.is_valid() {
+                true => Guard::unlocked(state, || inode.session.wait_until_valid()),
+                false => Ok(()),
+            };
             if !is_fenced || extends {
                 self.abandon_sharing(inode, state);
             }
+            rejoined.map_err(Error::after_partial_change)?;
             return Err(if is_fenced { meta::Error::Recalled.into() } else { error.after_partial_change() });
         }
         let wrote = Operation::FinishWrite { inode: inode.id, reserved: extends.then(|| range.clone()) };
