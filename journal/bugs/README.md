@@ -43,6 +43,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
+| [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
@@ -58,6 +59,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
@@ -350,7 +352,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
-| [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |

@@ -16,7 +16,10 @@ The bind mount is still removed if the covered file is open on this host, as fro
 or during a handover. Writes make the kernel ignore every reply, so for an open file the choice is between the old mode and a new node. The mount cannot see other namespaces' mounts in time to choose by them.
 A file that is open only for reading could keep its node too, which has not been tried.
 
+A tester who attacked the fix found one more case: the bind mount is removed if a hidden caller on this host has changed the file's attributes, as with `touch`, in the second before the lookup (71 times in 71).
+The mount cannot see whether that caller has applied its reply, which has the old mode. By reading, a lookup during any caller's change does the same. Waiting out the second has not been tried.
+
 **Cost.** The first lookup of the file after such a change takes about 1 ms longer.
 
 **Test.** `test_a_bind_mount_on_a_file_outlasts_another_hosts_chmod_and_chown` in `testing/regressions/test_remembered_attributes.py`, which is expected to fail for an open file.
-The test after it checks that the new mode still applies at once.
+The test after it is expected to fail for a hidden caller's `touch`, and the next checks that the new mode still applies at once.

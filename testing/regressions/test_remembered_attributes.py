@@ -1,13 +1,27 @@
 """Calls that use the size or the mode that the kernel remembers, after another host has changed it."""
 
+import contextlib
 import os
 import time
 
 import pytest
-from harness import PAGE, Mapping, expect, in_process, known_issue, read_file, write_file
+from harness import (
+    PAGE,
+    Mapping,
+    checked,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    write_file,
+)
 
 LONG, SHORT = 100_000, 50_000
+MS_BIND = 4096
 STALE_END = known_issue("seek-to-the-end-gave-an-old-size", sometimes=True)
+OLD_REFUSAL = known_issue("truncate-hid-another-hosts-chmod", sometimes=True)
 UNMOUNTED = known_issue("chmod-removed-a-bind-mount")
 
 
@@ -68,6 +82,18 @@ def test_a_bind_mount_on_a_file_outlasts_another_hosts_chmod_and_chown(lab, is_o
         expect(read_file(here) == b"own", "the bind mount is gone")
 
 
+@known_issue("chmod-removed-a-bind-mount", sometimes=True)
+def test_a_bind_mount_on_a_file_that_a_hidden_caller_has_just_touched_outlasts_a_chmod(lab):
+    lab.up(hidden_callers=True)
+    here, there = lab.paths("config")
+    write_file(there, b"shared")
+    write_file(lab.scratch / "own", b"own")
+    os.utime(here)
+    checked(libc.mount(bytes(lab.scratch / "own"), bytes(here), None, MS_BIND, None))
+    os.chmod(there, 0o600)
+    expect(read_file(here) == b"own", "the bind mount is gone")
+
+
 def test_a_file_that_keeps_its_node_has_its_new_mode_at_once(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -94,3 +120,48 @@ def test_a_file_that_keeps_its_node_has_its_new_mode_at_once(lab):
             os.seteuid(0)
             expect(may_read == (mode == 0o644), f"access gives {may_read} after chmod {mode:o}")
             time.sleep(0.003)
+
+
+@pytest.mark.parametrize("mode", [0o600, pytest.param(0o644, marks=OLD_REFUSAL)], ids=oct)
+def test_another_hosts_chmod_applies_before_a_truncates_caller_has_run_again(lab, mode):
+    lab.up()
+    os.chmod(lab.path(1, ""), 0o755)
+    os.chdir(lab.path(0, ""))
+    core = max(os.sched_getaffinity(0))
+
+    def spin():
+        os.sched_setaffinity(0, {core})
+        while True:
+            pass
+
+    def truncate_slowly(descriptor):
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.ftruncate(descriptor, 1)
+
+    def may_open(name):
+        libc.setfsuid(1000)  # `seteuid` would wait for every thread to run.
+        try:
+            with contextlib.suppress(PermissionError):
+                os.close(os.open(name, os.O_RDONLY))
+                return True
+            return False
+        finally:
+            libc.setfsuid(0)
+
+    for _ in range(4):
+        in_process(spin)
+    deadline, count = time.monotonic() + 8, 0
+    while time.monotonic() < deadline:
+        here, there = lab.paths(str(count := count + 1))
+        write_file(there, b"secret")
+        os.chmod(there, mode ^ 0o044)
+        descriptor = os.open(here, os.O_WRONLY)
+        os.chmod(there, mode)
+        truncate = in_thread(truncate_slowly, descriptor)
+        while os.stat(there).st_size != 1 and not truncate.has_ended():
+            pass
+        is_allowed = may_open(here.name)
+        truncate.result()
+        os.close(descriptor)
+        expect(is_allowed == (mode == 0o644), f"open is allowed: {is_allowed}, in round {count}")

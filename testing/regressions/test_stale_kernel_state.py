@@ -687,6 +687,33 @@ def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
     expect(not fails, f"stat gives {attempt(os.stat, used)!r}")
 
 
+@known_issue("open-after-a-failed-move-gave-estale", sometimes=True)
+def test_several_threads_can_open_a_renamed_file_in_a_moved_directory_beside_renames(lab):
+    def hold_the_rename_lock():
+        while True:
+            os.rename(lab.path(0, "p/busy"), lab.path(0, "q/busy"))
+            os.rename(lab.path(0, "q/busy"), lab.path(0, "p/busy"))
+
+    lab.up()
+    for name in ("p/busy", "q", "x", "y"):
+        lab.path(0, name).mkdir(parents=True)
+    in_process(hold_the_rename_lock)
+    deadline, name = time.monotonic() + 15, 0
+    while time.monotonic() < deadline:
+        name += 1
+        lab.path(1, f"x/{name}").mkdir()
+        write_file(lab.path(1, f"x/{name}/old"), b"data")
+        mapping = Mapping(descriptor := os.open(lab.path(0, f"x/{name}/old"), os.O_RDWR), 4)
+        mapping.load(0, 4)
+        os.rename(lab.path(1, f"x/{name}/old"), lab.path(1, f"x/{name}/new"))
+        os.rename(lab.path(1, f"x/{name}"), lab.path(1, f"y/{name}"))
+        reads = [in_thread(read_file, lab.path(0, f"y/{name}/new")) for _ in range(4)]
+        found = [read.outcome() for read in reads]
+        expect(found == [b"data"] * 4, f"reading the file gives {found!r}")
+        mapping.unmap()
+        os.close(descriptor)
+
+
 @pytest.mark.parametrize("caller", ["visible", "hidden"])
 def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
     lab.up(hidden_callers=caller == "hidden")

@@ -329,13 +329,14 @@ impl Files {
         }
     }
 
-    pub fn note_forced_update(&self, node: u64, request: u64, attributes: &Attributes) {
+    pub fn note_forced_update(&self, node: u64, request: u64, attributes: &Attributes, is_truncate: bool) {
         self.change(node, |file| {
             file.forcing_request = request;
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
             (file.min_size_before_growth, file.may_exceed_latest, file.lowered_to) = (None, false, None);
-            file.access = Access::certain(attributes);
+            let access = Access::certain(attributes);
+            file.access = if is_truncate { file.access.or(access) } else { access };
         });
     }
 

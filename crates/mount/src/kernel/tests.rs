@@ -118,7 +118,7 @@ fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible(
 
     let third = second.files.resize(node, || {
         let changed = Attributes { permissions: 0o600, ..file(5) };
-        second.files.note_forced_update(node, 2, &changed);
+        second.files.note_forced_update(node, 2, &changed, false);
         second.crash()
     });
     assert_eq!(possible(&third), [true, false, true, true]);
@@ -131,7 +131,7 @@ fn an_asynchronous_write_that_a_fall_in_size_overtook_rules_out_no_size() {
         let process = Process::first();
         let (files, node) = (&process.files, process.look_up("a", &file(1000)));
         if is_by_truncate {
-            files.note_forced_update(node, 3, &file(100));
+            files.note_forced_update(node, 3, &file(100), true);
         } else {
             process.look_up("a", &file(100));
         }
@@ -297,7 +297,7 @@ fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
     let (files, node, hidden) = (&process.files, process.look_up("a", &file(50)), 0);
     files
         .force_update(node, InHeader { pid: hidden, ..InHeader::default() }, || {
-            files.note_forced_update(node, 10, &file(0));
+            files.note_forced_update(node, 10, &file(0), true);
             Ok(())
         })
         .unwrap();
@@ -348,7 +348,7 @@ fn a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size() {
     let node = process.look_up("file", &file(72));
     assert!(process.files.was_told_more_than(node, 8) && !process.files.has_shrunk(node));
     process.files.note_end_of_pages(node, 8, true);
-    process.files.note_forced_update(node, 1, &file(8));
+    process.files.note_forced_update(node, 1, &file(8), true);
     assert!(!process.files.was_told_more_than(node, 8) && process.files.has_shrunk(node));
     assert!(process.crash().files.has_shrunk(node));
 }
