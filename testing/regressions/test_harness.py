@@ -86,3 +86,8 @@ def test_a_node_runs_until_its_last_thread_has_ended(lab):
 def test_a_broken_promise_reaches_pytest(scratch):
     with pytest.raises(BrokenPromise, match="stale"):
         sandbox.run(lambda: in_process(expect, False, "stale").result(), scratch, 60)
+
+
+def test_a_skip_reaches_pytest(scratch):
+    with pytest.raises(pytest.skip.Exception, match="too old"):
+        sandbox.run(lambda: pytest.skip("the kernel is too old"), scratch, 60)

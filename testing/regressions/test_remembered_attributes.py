@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import time
 
 import pytest
@@ -100,7 +101,7 @@ def test_a_file_that_keeps_its_node_has_its_new_mode_at_once(lab):
     write_file(there, b"secret")
     os.chmod(there.parent, 0o755)
     os.chdir(here.parent)
-    node, core = os.open(here, os.O_PATH), max(os.sched_getaffinity(0))
+    node, core = os.open(here, os.O_PATH), random.choice([*os.sched_getaffinity(0)])
 
     def apply_old_answers_late():
         os.sched_setaffinity(0, {core})
@@ -127,7 +128,7 @@ def test_another_hosts_chmod_applies_before_a_truncates_caller_has_run_again(lab
     lab.up()
     os.chmod(lab.path(1, ""), 0o755)
     os.chdir(lab.path(0, ""))
-    core = max(os.sched_getaffinity(0))
+    core = random.choice([*os.sched_getaffinity(0)])
 
     def spin():
         os.sched_setaffinity(0, {core})

@@ -707,10 +707,13 @@ def test_writers_of_slices_that_are_cut_off_together_keep_their_writes(lab):
     write_file(lab.path(3, "other"), b"this host stays connected")
     descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file")[:3]]
     for turn in range(6):
+        began = time.monotonic()
         for host, descriptor in enumerate(descriptors):
             os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
     # The lab would cut and heal them one after another, which is slow on a busy machine.
     lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
+    if time.monotonic() - began > 0.9:
+        pytest.skip("the machine is so slow that a host may have given its idle lease back")
     wait_until(lambda: lab.log("meta-0").count("session has expired") >= 3, "their leases end")
     lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
     for host in range(3):

@@ -1,10 +1,20 @@
 """Tells a broken promise, which a known issue excuses, from a failed set-up, which nothing excuses."""
 
+import copyreg
+
 import pytest
 
 
 class BrokenPromise(Exception):
     """The check that a test exists for has failed."""
+
+
+def skipped(reason):
+    return pytest.skip.Exception(reason)
+
+
+# A skip must leave the test's process, and pytest's own class cannot be pickled.
+copyreg.pickle(pytest.skip.Exception, lambda skip: (skipped, (skip.msg,)))
 
 
 def expect(holds, otherwise):
