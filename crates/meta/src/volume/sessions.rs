@@ -257,12 +257,15 @@ impl Volume {
             expired.any(|&(inode, _)| self.tree.writers.contains(&(inode, caller)))
         };
         let now = self.now.moment;
+        let awaits_unsharing =
+            self.unshare_at.keys().any(|&inode| self.tree.writers.contains(&(inode, caller)));
         let has_stake = || {
             let holders = self.tree.writers.iter().chain(self.tree.early_appends.keys()).map(|&(_, it)| it);
             let lockers = self.tree.locks.values().flatten().map(|lock| lock.client);
             holders.chain(lockers).any(|client| self.tree.is_expired(client))
         };
-        if now < self.sessions.no_calls_before && has_stake()
+        if awaits_unsharing
+            || now < self.sessions.no_calls_before && has_stake()
             || self.has_just_returned(caller) && shares_a_file()
         {
             return Err(self.wait_for_time());

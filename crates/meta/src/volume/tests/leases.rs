@@ -232,7 +232,12 @@ fn a_shared_writer_has_time_to_return_although_another_was_back_just_before_it_e
     rig.peer(A).behaviour = Behaviour::Manual;
     rig.pass(2 * SECOND);
     assert!(rig.volume.tree.is_expired(B) && rig.volume.tree.writers.contains(&(inode, B)));
-    rig.pass(4 * SECOND);
+
+    // No call of the other completes while the expired writer could still overwrite it.
+    rig.pass(3 * SECOND / 2);
+    let sync = rig.send(A, Operation::FinishWrite { inode, reserved: None });
+    assert!(rig.answer(sync).is_none() && rig.volume.tree.writers.contains(&(inode, B)));
+    rig.pass(5 * SECOND / 2);
     assert!(!rig.volume.tree.writers.contains(&(inode, B)));
 }
 
