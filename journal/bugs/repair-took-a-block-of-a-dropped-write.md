@@ -10,8 +10,9 @@ It needs [data whose blocks have equal checksums](old-block-with-the-same-checks
 
 **Cause.** The chunk's history vouched for any version whose number lay between two that it names, because merged entries hide versions. A dropped version's number can lie there too.
 
-**Fix.** A version that the history does not name counts only if the next one that it names has the same chain version. Merging spares the last write of each chain version for as long as it can.
+**Fix.** A version that the history does not name counts only if the next one that it names has the same chain version. Merging spares the last writes of the latest three chain versions.
+At first it spared all. A tester who attacked the fix showed that after four restarts all older writes then merged into one range, so that a returning drive's only good copy of a block was thrown away.
 
-**Cost.** The merged ranges of a chunk that is overwritten under many chain versions are wider. A copy that is over 32 writes behind then repairs fewer blocks that every member has lost.
+**Cost.** Up to three of a chunk's eight merged ranges are kept for this. A copy that is over 32 writes and three chain versions behind may repair none of the blocks that every member has lost.
 
-**Test.** `a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without` in `crates/chain/tests/scenarios/main.rs`.
+**Test.** `a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without` and the test after it, in `crates/chain/tests/scenarios/main.rs`.

@@ -180,6 +180,21 @@ fn a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without() {
 }
 
 #[test]
+fn a_chunks_history_keeps_distant_writes_apart_after_many_chain_versions() {
+    let mut rig = chain_holding("0123456789");
+    let state = |rig: &Rig| rig.drives[0].committed[&CHUNK].0.clone();
+    for sequence in 2..14 {
+        rig.publish(&[0, 1], None, &[]);
+        rig.patch((1, sequence), 0, "x");
+    }
+    let old = state(&rig).version;
+    rig.publish(&[0, 1], None, &[]);
+    (14..24).for_each(|sequence| _ = rig.patch((1, sequence), 0, "y"));
+    (24..80).for_each(|sequence| _ = rig.patch((1, sequence), 9, "z"));
+    assert!(state(&rig).is_unchanged_since(old, &(4..5)));
+}
+
+#[test]
 fn the_head_resends_what_a_dead_middle_never_passed_on() {
     let mut rig = chain_holding("old");
     rig.hold = |envelope| envelope.from == TargetId(1);
