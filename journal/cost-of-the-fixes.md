@@ -1,7 +1,7 @@
 # What the bug fixes cost the main job
 
 **Summary.** [The bug fixes](bugs/README.md) added calls to meta, waits for the kernel's pages, and checks on the drives. We ran the training job before and after
-them. In one comparison it lost about 8% of its throughput, and took about 10% more processor time for each byte. In the last, the difference was within the noise. Its checkpoint did not change measurably. That job does not show the dearer fixes,
+them. In the last comparison it lost about 9% of its throughput, and took about 7% more processor time for each byte. Its checkpoint lost about a quarter, probably because [writes are copied again](bugs/abandoned-write-stored-another-files-bytes.md). That job does not show the dearer fixes,
 which affect [hosts that share a changing file](../docs/limits.md#what-consistency-costs). Each bug's entry gives its own cost.
 
 The command was `testing/measure/from-drives train`, on one otherwise idle 32-core AMD EPYC VM. That VM was slower than the one in [Results](../docs/results.md), so compare only within this table.
@@ -25,7 +25,7 @@ The fixes from `bd489013` to `f190f911`, did not change that job. The VM was sho
 | Training throughput, GiB/s | 3.90, 6.34, 6.45 | 6.44, 6.51, 6.50 |
 | Checkpoint during that job, GiB/s | 1.27, 2.32, 2.60 | 2.14, 2.66, 2.64 |
 
-The last comparison was with `874a5aab`, after which only the handling of truncated, mapped files and of invalid requests changed. The VM was short of processor time during the first run of each.
+The next comparison was with `874a5aab`. The VM was short of processor time during the first run of each.
 
 | From the drives, in the order of the runs | `ad02260` | `874a5aab` |
 |---|---|---|
@@ -36,3 +36,18 @@ The last comparison was with `874a5aab`, after which only the handling of trunca
 | Small calls alone, GiB/s | 6.91, 7.61, 7.40 | 6.51, 7.10, 7.25 |
 | One `read` for each sample, alone, GiB/s | 9.69, 10.22, 9.02 | 9.52, 9.70, 10.51 |
 | CPU seconds for each GiB | 3.78, 3.09, 3.06 | 3.52, 3.07, 3.13 |
+
+The last comparison was with `d796290e`, which copies each write into its socket. Three small fixes, to modes, expired sessions and a chunk's history, came after it. The summary leaves out the first run of each, which was slow again.
+
+| From the drives, in the order of the runs | `ad02260` | `d796290e` |
+|---|---|---|
+| Training throughput, GiB/s | 3.19, 6.55, 5.95 | 5.32, 5.50, 5.84 |
+| Read latency, p99.9, ms | 273, 214, 265 | 255, 315, 310 |
+| Checkpoint during that job, GiB/s | 0.98, 2.65, 2.66 | 1.59, 2.02, 2.03 |
+| Mapped reads alone, GiB/s | 3.45, 3.19, 3.57 | 3.41, 3.16, 3.72 |
+| Small calls alone, GiB/s | 7.11, 7.22, 6.97 | 6.85, 6.40, 6.95 |
+| One `read` for each sample, alone, GiB/s | 9.31, 9.78, 9.55 | 9.63, 9.76, 9.19 |
+| CPU seconds for each GiB | 3.79, 3.09, 3.28 | 3.64, 3.41, 3.42 |
+
+A comparison with `6cd0b516` just before it says little, because the VM's host withheld much of its processor time, and most from `ad02260`. Training reached 2.81, 2.30 and 2.96 GiB/s before the fixes and 4.62, 4.34 and 6.43 after,
+and the checkpoint 1.16, 2.53 and 2.34 against 1.67, 2.25 and 2.17.

@@ -14,5 +14,6 @@ We relied on the checksums to fail then. But all blocks of such records have the
 Writes could keep their memory in the same way, but it comes from several pools and from the kernel's requests, and one missed path would bring the bug back.
 
 **Cost.** Three more copies of each byte that is written, one on the host and one on each of the first two members.
+The training job's checkpoint [fell from about 2.7 to 2.0 GiB/s](../cost-of-the-fixes.md) between the comparisons before and after this fix. We did not measure the fix alone.
 
 **Test.** `test_a_killed_write_stores_no_other_files_bytes_that_have_the_same_checksums` and the test after it, in `testing/regressions/test_corrupt_blocks.py`.
