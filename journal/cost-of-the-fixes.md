@@ -37,7 +37,7 @@ The next comparison was with `874a5aab`. The VM was short of processor time duri
 | One `read` for each sample, alone, GiB/s | 9.69, 10.22, 9.02 | 9.52, 9.70, 10.51 |
 | CPU seconds for each GiB | 3.78, 3.09, 3.06 | 3.52, 3.07, 3.13 |
 
-The last comparison was with `d796290e`, which copies each write into its socket. Three small fixes, to modes, expired sessions and a chunk's history, came after it. The summary leaves out the first run of each, which was slow again.
+The last comparison was with `d796290e`, which copies each write into its socket. Three small changes, to modes, expired sessions and a chunk's history, came after it. The summary leaves out the first run of each, which was slow again.
 
 | From the drives, in the order of the runs | `ad02260` | `d796290e` |
 |---|---|---|

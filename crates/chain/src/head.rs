@@ -209,20 +209,14 @@ fn record_overwrite(before: &mut ChunkState, patch: Patch) {
     }
 }
 
-/// Merges the two neighbours among the oldest writes that together span the fewest bytes. The last write of a chain
-/// version stays named, because nothing else shows that the chain went on from it. That holds only for the latest few,
-/// or they would leave no room to keep distant ranges apart.
+/// Merges the two neighbours among the oldest writes that together span the fewest bytes.
 fn merge_closest(overwrites: &mut Vec<Overwrite>) {
-    const MAX_SPARED: usize = 3;
     let span = |pair: &[Overwrite]| {
         pair[0].range.start.min(pair[1].range.start)..pair[0].range.end.max(pair[1].range.end)
     };
-    let ends_a_version =
-        |&first: &usize| overwrites[first + 1].base.chain != overwrites[first + 2].base.chain;
-    let spared = Vec::from_iter((0..MERGED_OVERWRITES).rev().filter(ends_a_version).take(MAX_SPARED));
-    let candidates = (0..MERGED_OVERWRITES).filter(|first| !spared.contains(first));
-    if let Some(first) = candidates.min_by_key(|&first| span(&overwrites[first..]).len()) {
-        overwrites[first].range = span(&overwrites[first..]);
+    let spans = overwrites.windows(2).take(MERGED_OVERWRITES).map(span).enumerate();
+    if let Some((first, range)) = spans.min_by_key(|(_, range)| range.len()) {
+        overwrites[first].range = range;
         overwrites.remove(first + 1);
     }
 }

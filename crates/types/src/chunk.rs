@@ -87,20 +87,8 @@ impl ChunkState {
     pub fn is_unchanged_since(&self, other: Version, range: &Range<u32>) -> bool {
         let spares = |it: &Overwrite| it.range.end <= range.start || range.end <= it.range.start;
         let first = self.overwrites.iter().rposition(|overwrite| overwrite.base <= other);
-        // A version that the history does not name may be one that the chain went on without. That takes a new chain
-        // version.
-        let is_ancestor = |first: usize| {
-            other == self.overwrites[first].base || other.chain == self.version_after(first).chain
-        };
         other == self.version
-            || other < self.version
-                && first
-                    .is_some_and(|first| is_ancestor(first) && self.overwrites[first..].iter().all(spares))
-    }
-
-    /// The version that the entry of `overwrites` with this index led to.
-    fn version_after(&self, index: usize) -> Version {
-        self.overwrites.get(index + 1).map_or(self.version, |next| next.base)
+            || other < self.version && first.is_some_and(|first| self.overwrites[first..].iter().all(spares))
     }
 }
 
