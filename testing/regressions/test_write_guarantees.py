@@ -754,6 +754,42 @@ def test_a_frozen_hosts_write_to_a_shared_file_is_not_redone_over_another_hosts(
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
+# It shows only if the pauses and the return fall within seconds of the lease's end.
+@known_issue("frozen-host-redid-a-shared-write", sometimes=True)
+def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_had_passed_on(lab):
+    lab.up(mounts=3)
+    write_file(lab.path(2, "file"), b"0" * MIB)
+    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
+    held, _, wanted = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("lock"))
+    fcntl.flock(held, fcntl.LOCK_EX)
+    for descriptor in [there, here] * 50:
+        os.pwrite(descriptor, b"1", 5000)
+    for server in lab.servers():
+        lab.do("cut", "mount-0", "--from", server)
+    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    began = time.monotonic()
+
+    def keep_sharing(until):
+        while time.monotonic() < began + until:
+            attempt(os.pwrite, there, b"2", 6000)
+            time.sleep(0.01)
+
+    sharing = in_thread(keep_sharing, 9.6)
+    lab.do("cut", "mount-0")
+    sharing.has_ended(max(0, began + 5.3 - time.monotonic()))
+    lab.signal(signal.SIGSTOP, "mount-1")
+    time.sleep(2.7)
+    lab.signal(signal.SIGCONT, "mount-1")
+    attempt(fcntl.flock, wanted, fcntl.LOCK_EX)
+    write = in_thread(lambda: (os.pwrite(there, b"kept", 0), os.fsync(there)))
+    write.has_ended(1.2)
+    lab.do("heal", "mount-0")
+    lab.signal(signal.SIGCONT, "mount-0")
+    outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, "file"), 0, 4)
+    expect(found == b"kept", f"the two writes give {outcomes}, and the file has {found}")
+
+
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):
     lab.up()
     here, there = lab.paths("file")
