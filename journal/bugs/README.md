@@ -283,6 +283,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
+| [After its writer had paused, a slice of a followed file waited for the drives](paused-slice-waited-for-the-drives.md) | hang |
 | [A punch with another file's handle made the mount panic](punch-with-another-files-handle-panicked.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |

@@ -352,13 +352,14 @@ def test_reading_reaches_the_end_of_a_slice_that_another_host_is_writing(lab):
         expect(found == b"w", f"the last byte of write {number} reads as {found}")
 
 
-def extend_while_the_drives_are_away(lab):
+def extend_while_the_drives_are_away(lab, pause_seconds=0):
     """Host 1 writes up to 16 MiB, and buffers 4 MiB more. Returns a descriptor of host 0."""
     lab.up(mounts=3)
     follower = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT)
     os.pwrite(follower, b"header", 0)
     writer = os.open(lab.path(1, "file"), os.O_RDWR)
     os.pwrite(writer, b"w" * 4 * MIB, 12 * MIB)
+    time.sleep(pause_seconds)
     lab.signal(signal.SIGSTOP, *lab.servers())
     written = attempt(os.pwrite, writer, b"w" * 4 * MIB, 16 * MIB)
     expect(written == 4 * MIB, f"the write gives {written!r}")
@@ -373,6 +374,10 @@ def test_a_slice_extends_a_followed_file_without_waiting_for_the_drives(lab, is_
         os.link(f"/proc/self/fd/{follower}", lab.path(0, "link"), src_dir_fd=follower)
     found = read_asynchronously(follower, 20 * MIB - 1, 2)
     expect(found == b"w", f"the last byte reads as {found}")
+
+
+def test_a_slice_stays_buffered_after_its_writer_has_paused(lab):
+    extend_while_the_drives_are_away(lab, pause_seconds=3)  # An idle shared lease ends after a second.
 
 
 def test_the_size_of_a_slice_does_not_outlast_the_followers_own_truncate(lab):

@@ -243,6 +243,9 @@ impl State {
     fn record_closed(&mut self, options: OpenOptions) {
         self.opens -= 1;
         self.writable_opens -= u32::from(options.write);
+        if self.writable_opens == 0 {
+            self.streams = Default::default();
+        }
     }
 }
 

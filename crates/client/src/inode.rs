@@ -126,6 +126,8 @@ pub(crate) struct State {
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
     pub readers_awaited_until: Moment,
     pub shared: SharedUse,
+    /// They last while the file is open for writing, since a writer that pauses loses its lease mode.
+    pub streams: Streams,
     /// Appends that have returned and may not be durable. They outlast any lease mode.
     pub pending_appends: PendingAppends,
 
@@ -163,7 +165,6 @@ pub(crate) struct SharedUse {
     pub overwritable: Option<(Epoch, u64)>,
     /// A write failed, and may still land.
     pub in_doubt: bool,
-    pub streams: Streams,
     /// Present from the first range lease on.
     pub ranges: Option<Box<RangeLeases>>,
 }
@@ -218,6 +219,7 @@ impl State {
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
             shared: SharedUse::default(),
+            streams: Streams::default(),
             pending_appends: PendingAppends::default(),
             readers: 0,
             locating_readers: 0,

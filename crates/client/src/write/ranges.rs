@@ -70,7 +70,7 @@ impl Write<'_> {
         let (length, is_synchronous) = (self.bytes.len() as u64, self.is_synchronous());
         self.lease_requests.get_or_insert_with(|| {
             let is_in_hole = state.layout.place(offset / CHUNK).is_none();
-            let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
+            let before = state.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
             let is_sequential = before + length >= MIN_STREAM_BYTES;
             let ahead =
                 if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
