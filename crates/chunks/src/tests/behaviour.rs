@@ -1,10 +1,12 @@
 //! A healthy drive: contents, space, pins, concurrency, refusals and the throttle.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::UNIX_EPOCH;
 use std::{fs, thread};
 
 use catena_types::{BLOCK_BYTES, CHUNK_BYTES};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use super::model::{Contents, Workload, follow};
 use super::power::{Event, Recorder};
@@ -34,6 +36,29 @@ fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_continuity_token
     assert_eq!(open().continuity_token(), first);
     snapshot.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
     assert_ne!(open().continuity_token(), first);
+}
+
+#[test]
+fn a_drive_keeps_its_continuity_token_although_another_user_owns_its_identity_file() {
+    let (directory, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    drop(Drive::open(directory.path(), CLUSTER, Options::default()).unwrap());
+    let identity = fs::File::open(directory.path().join("identity")).unwrap();
+    identity.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+    identity.set_modified(UNIX_EPOCH).unwrap();
+    if let Err(error) = fchown(&identity, Some(rustix::process::geteuid().as_raw() + 1), None) {
+        return eprintln!("skipped: only root can give a file away: {error}");
+    }
+    // Capabilities belong to a thread, so the other tests keep this one.
+    let opening = thread::spawn(move || {
+        let mut rights = capabilities(None).unwrap();
+        rights.effective.remove(CapabilitySet::FOWNER);
+        set_capabilities(None, rights).unwrap();
+        let options = Options { watermark_directory: Some(memory.path().into()), ..Options::default() };
+        [(); 2].map(|()| Drive::open(directory.path(), CLUSTER, options.clone()).unwrap().continuity_token())
+    });
+    let [first, second] = opening.join().unwrap();
+    assert_eq!(first, second, "the drive is unproven after a restart");
+    assert_ne!(identity.metadata().unwrap().mtime(), 0, "the drive's snapshots have its new token too");
 }
 
 #[test]
