@@ -21,11 +21,12 @@ Otherwise it commits the write, and blocks that nobody has give `EIO`. While the
 **Cost.** Opening a drive reads the writes that were in flight, which was not measured. If such a drive is a chain's only survivor, the chain waits for `catena trust`.
 A write that is corrupt wherever it is staged, and that all other members have lost, now reads as the old data instead of `EIO`, like any write that every member has lost.
 
-**What remains.** The bad copy is still committed if no heir can answer: they run the previous release, or are down when an operator trusts the drive, or the member restarts just as they are dropped.
+**What remains.** The bad copy is still committed if no heir can answer: they run the previous release, or are down when an operator trusts the drive, or the member restarts after they are dropped and before it has their answers, for which it waits up to 15 s.
 The same holds if the damage came after the drive was opened, and the write is then committed on that drive alone.
 
 A tester who attacked the fix found a case that it has made worse. A synced write is corrupt on one drive and lost on a second, and an operator trusts those two while the third is away.
 The write is then dropped with no alert, although the third drive has it. Before the fix, it was repaired when that drive returned.
 We could drop a write only when every heir has answered. But the first bug would then be back whenever a third drive is gone for good, although the other two are current and the operator was right. So we kept the fix.
 
-**Test.** `testing/regressions/test_damaged_orphans.py`. Its last test shows that case, and is expected to fail. No test shows the other cases that remain.
+**Test.** `testing/regressions/test_damaged_orphans.py`. Its last four tests are expected to fail. They show damage after the drive was opened, trust while an heir is down, a restart during the check,
+and the case that the fix has made worse. None shows heirs that run the previous release, which CI does not have.

@@ -29,4 +29,5 @@ After a hidden caller's append that exactly fills its requests, other hosts wait
 **Test.** `test_an_append_of_20_mib_is_stored_in_one_piece`, `test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones`,
 `test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start` and
 `test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start` in `testing/regressions/test_write_guarantees.py`.
-So are `test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece` and the two tests after it. `test_an_overwrite_of_20_mib_changes_each_chunk_at_once` shows what is open.
+So are `test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece` and the two tests after it. `test_an_overwrite_of_20_mib_changes_each_chunk_at_once` shows what is open,
+and so does `test_appends_of_20_mib_through_two_nodes_are_each_stored_in_one_piece` in `testing/regressions/test_aliases.py`. Both are expected to fail.

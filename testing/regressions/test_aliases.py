@@ -1,10 +1,23 @@
 """A file that has two FUSE nodes on one host, after another host renamed it or ran chmod, is one file."""
 
+import fcntl
 import itertools
 import os
 
 import pytest
-from harness import MIB, PAGE, Mapping, attempt, checked, expect, in_thread, libc, read_file, write_file
+from harness import (
+    MIB,
+    PAGE,
+    Mapping,
+    attempt,
+    checked,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    write_file,
+)
 
 ZERO_RANGE = 16
 OLD_SIZE, NEW_SIZE = 5000, 5 * PAGE
@@ -135,3 +148,22 @@ def test_sendfile_of_the_last_page_ends_whichever_other_nodes_have_pages(lab):
         # Python repeats the call after EINTR.
         sent = attempt(os.sendfile, sink, file, OLD_SIZE - 1, PAGE)
         expect(sent == 1, f"sendfile of the last byte gives {sent}")
+
+
+# Nothing decides which call's part comes next.
+@known_issue("long-calls-are-split", sometimes=True)
+def test_appends_of_20_mib_through_two_nodes_are_each_stored_in_one_piece(lab):
+    lab.up()
+    *descriptors, there = opened_twice(lab, "log", renamed)
+    length, numbers = 20 * MIB, range(1, 7)
+
+    def append(descriptor, numbers):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        return {os.write(descriptor, bytes([number]) * length) for number in numbers}
+
+    appends = [in_thread(append, descriptor, numbers[at::2]) for at, descriptor in enumerate(descriptors)]
+    written = [call.outcome(90) for call in appends]
+    expect(written == [{length}] * 2, f"the appends give {written}")
+    log = read_file(there, OLD_SIZE)
+    split = [number for number in numbers if log.rindex(number) - log.index(number) >= length]
+    expect(not split, f"other records lie inside the appends {split}")

@@ -132,6 +132,72 @@ def test_a_lone_survivors_bad_copy_of_a_staged_write_gives_an_error_and_not_old_
     expect(found == write.new[128 * KIB : 160 * KIB], f"the good block reads as {summary(found)}")
 
 
+def restart_only_the_head(lab, is_corrupt):
+    """It alone has staged the write, whose host dies too."""
+    write = Overwrite(lab, reach=1)
+    head = write.members[0]
+    lab.power_cut(*write.members)
+    lab.kill("mount-0")
+    if is_corrupt:
+        write.corrupt(head)
+    lab.each("start", head)
+    eventually(lambda: lab.members("file") == [head])
+    return write
+
+
+def expect_the_bytes_beside(write):
+    write.lab.becomes_healthy(30)
+    found = write.read(OFFSET - 4 * KIB, 4 * KIB)
+    expect(
+        found == write.old[OFFSET - 4 * KIB : OFFSET], f"synced bytes beside the write give {summary(found)}"
+    )
+
+
+# On a busy machine, a fault can come too early or too late to do harm.
+SOMETIMES_SPREADS = known_issue("bad-copy-of-an-unfinished-write-spread", sometimes=True)
+
+
+@SOMETIMES_SPREADS
+def test_an_unfinished_write_that_goes_bad_after_its_drive_was_opened_replaces_no_good_bytes(lab):
+    write = restart_only_the_head(lab, is_corrupt=False)
+    head, *others = write.members
+    write.corrupt(head)
+    lab.each("start", *others)
+    expect_the_bytes_beside(write)
+
+
+@SOMETIMES_SPREADS
+def test_a_trusted_drives_bad_copy_of_an_unfinished_write_replaces_no_good_bytes_of_a_late_drive(lab):
+    write = restart_only_the_head(lab, is_corrupt=True)
+    _, middle, tail = write.members
+    lab.each("wipe", tail)
+    lab.each("start", tail)
+
+    def trust():
+        lab.admin("trust", "--drives-are-current", check=False)
+        return eventually(lambda: tail in lab.members("file"), 2)
+
+    eventually(trust, 40)
+    lab.each("start", middle)
+    expect_the_bytes_beside(write)
+
+
+@SOMETIMES_SPREADS
+def test_a_restart_while_a_bad_copy_of_an_unfinished_write_is_checked_replaces_no_good_bytes(lab):
+    write = restart_only_the_head(lab, is_corrupt=True)
+    head, middle, tail = write.members
+    # The check waits 15 s for the tail's answer.
+    lab.do("cut", head, "--from", tail)
+    lab.each("start", middle)
+    eventually(lambda: lab.chain("file")["joiner"], 10)
+    lab.each("start", tail)
+    time.sleep(5)  # Nothing shows when the heirs have been dropped.
+    lab.kill(head)
+    lab.each("heal", head)
+    lab.each("start", head)
+    expect_the_bytes_beside(write)
+
+
 # The power must fail before the head has recorded the commit, which takes it 50 ms.
 @known_issue("bad-copy-of-an-unfinished-write-spread", sometimes=True)
 def test_a_synced_write_that_a_late_drive_has_outlives_trust_in_a_bad_copy_and_an_old_one(lab):

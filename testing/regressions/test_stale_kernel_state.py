@@ -1325,6 +1325,35 @@ def test_reading_reaches_another_hosts_write_while_a_later_one_of_this_host_wait
         expect(found == b"new", f"a read after the other host's write gives {found}")
 
 
+# On a busy machine, the own write may not have been answered in time.
+@known_issue("false-end-of-file-at-the-remembered-size", sometimes=True)
+def test_reading_without_roots_privileges_reaches_another_hosts_write_beside_an_unfinished_one(lab):
+    """The mount lacks only the privilege to open a file by its handle, which is how it checks a size."""
+    lab.up()
+    (point := lab.scratch / "unprivileged").mkdir()
+    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
+    limited = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
+    mount = lab.spawn(*limited, lab.binary, "mount", *cluster, "--cache-mib=64", point)
+    wait_until(lambda: "mounted on" in mount.output(), "the mount starts")
+    ours, theirs = (os.open(top / "file", os.O_RDWR | os.O_CREAT) for top in (point, lab.path(0)))
+    os.pwrite(theirs, b"old", 0)
+    write_file(lab.path(1, "source"), bytes(PAGE))
+    # The kernel counts a write only when it ends. This one stops after its first request, in a page fault.
+    source = os.open(lab.path(1, "source"), os.O_RDONLY)
+    parts = [bytes(16 * MIB), mmap.mmap(source, PAGE, prot=mmap.PROT_READ)]
+    lab.signal(signal.SIGSTOP, "mount-1")
+    in_thread(os.pwritev, ours, parts, PAGE)
+
+    def write_and_read():
+        eventually(lambda: os.fstat(theirs).st_size > 16 * MIB, 20)
+        os.pwrite(theirs, b"new", 10)
+        return read_asynchronously(ours, 10, 3)
+
+    found = attempt(write_and_read, seconds=60)
+    lab.signal(signal.SIGCONT, "mount-1")
+    expect(found == b"new", f"a read after the other host's write gives {found!r}")
+
+
 @known_issue("sendfile-mixes-two-writes")
 def test_one_sendfile_gives_one_version_of_a_chunk(lab):
     lab.up()
