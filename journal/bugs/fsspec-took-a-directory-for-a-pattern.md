@@ -8,7 +8,7 @@
 
 **Cause.** [An earlier fix](fsspec-removes-the-wrong-files.md) asked only whether the whole path existed, and only in `rm` and `mv`. `mv` renamed without looking where a link led.
 
-**Fix.** In `mv`, `rm`, `cat`, `copy` and `get`, as much of the path as exists stands for itself. `glob` and `fsspec.open_files` still take all of it for a pattern, so use `glob.escape` there. `mv` raises `SameFileError` for a link and its own file.
+**Fix.** In `mv`, `rm`, `cat`, `copy` and `get`, as much of the path as exists stands for itself. `glob` and `fsspec.open_files` still take all of it for a pattern, as they do for local files, so use `glob.escape` there. As for local files too, a pattern follows no link after a name with brackets: `cat("/run[1]/link/*")` finds nothing. `mv` raises `SameFileError` for a link and its own file.
 
 **Cost.** One lookup for each level of a pattern, and two for the move of a link.
 

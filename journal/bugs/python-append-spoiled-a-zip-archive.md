@@ -8,7 +8,7 @@
 
 **Cause.** fsspec's zip codec always writes a new archive.
 
-**Fix.** `fs.open` refuses to append to a zip archive. `fsspec.open` applies the codec itself, where the package cannot see it.
+**Fix.** `fs.open` refuses to append to a zip archive. `fsspec.open` applies the codec itself, where the package cannot see it, so its append still spoils the archive. It does the same to a local file.
 
 **Cost.** None.
 
