@@ -32,7 +32,7 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
   - A single read or write took up to 4.7 s, or 1.7 s in an upgrade, on the two files that several hosts map and several write. Their turns are not given in order: in a test with no fault, up to 44 changes by three other hosts overtook one `pwrite`.
 - The last long runs shared their machine with other tests, at a load of 200 to 480, and none lasted 20 minutes. None gave a wrong answer.
   - Each of four rounds of chaos had one to three stalls over its limits, of 3.3 to 6.1 s.
-  - Two runs of the races ended, after 78 s and 13 minutes, when `catena remount` gave up after its 40 s. Meta had failed over again and again meanwhile, and the old process went on serving.
+  - Two runs of the races ended, after 78 s and 13 minutes, when `catena remount` [gave up after its 40 s](host-that-keeps-failing-holds-up-calls.md). Meta had failed over again and again meanwhile, and the old process went on serving.
   - A third ended when no node could reach another for 35 s. We infer that the harness's relay got no core.
 - While meta is still of the previous release, `chmod`, `chown` and `utimes` on a mapped file that other hosts append to [can stall it for 1 to 7 s](slow-stat-or-chmod-zeroed-a-later-write.md).
 - A failover leaves under a second of the 3 s for calls that have queued, and machines that are short of processor time can need more. A shorter lease would evict starved servers sooner.

@@ -272,3 +272,22 @@ fn successors_that_die_before_they_answer_hold_up_an_announcement_for_no_longer_
     }
     panic!("the announcement still waits");
 }
+
+// Known issue: host-that-keeps-failing-holds-up-calls
+#[test]
+#[should_panic(expected = "the truncate is still waiting")]
+fn a_mount_that_is_heard_only_between_failures_does_not_hold_up_a_truncate_for_ever() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.fail_over();
+    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    let truncating = rig.send(B, truncate(inode, 0));
+    let mut predecessor = A;
+    for successor in (10..16).map(ClientId) {
+        rig.pass(LEASE_EXPIRES_AFTER - A_WHILE);
+        rig.begin_takeover(successor, &[predecessor]);
+        rig.peer(successor).behaviour = Behaviour::Silent;
+        predecessor = successor;
+    }
+    assert!(rig.answer(truncating).is_some(), "the truncate is still waiting");
+}

@@ -1,0 +1,19 @@
+# A host that keeps failing holds up other hosts' calls, and their upgrades
+
+**Status:** open. **Kind:** broken promise. **Area:** hangs and stalls.
+
+**How it showed.** `catena-test races --faults reset,meta,manager,storage,expiry,crash,upgrade --seed 837987` ended in three runs of four, after 1 to 13 minutes, when `catena remount` gave up after its 40 s.
+The old process went on serving, and no answer was wrong. The calls in flight were writes, truncates and `fallocate`s, which had waited for up to 33 s.
+
+With these faults, one mount is killed twice a second. It is also cut off for 10.5 to 14 s at a time, with 1 to 4 s in between, and meta fails over every few seconds.
+In the fourth run, which we stopped after ten minutes, meta logged what each call waited for. The longest waits, of up to 37 s, were for that mount. All of them ended.
+
+**Found by.** `catena-test races`.
+
+**Cause.** Meta waits for a silent host for one lease, and begins again when it hears the host. Between two cuts, the mount's new process takes over the old session, and so is heard. It can be killed or cut off again before it has
+claimed its leases from a new leader, or confirmed a file's new size. The waiting calls then wait for another lease. A failover meanwhile makes them wait for the host's claims again.
+An upgrade needs a moment without a call in flight, and such calls overlap.
+
+**No fix has been built.** Meta may take a host's leases only once they have run out, and each join renews them. It would have to refuse to renew the session of a host that owes it an answer. Until then, unmount a host that keeps failing, or turn it off.
+
+**Test.** `a_mount_that_is_heard_only_between_failures_does_not_hold_up_a_truncate_for_ever` in `crates/meta/src/volume/tests/takeovers.rs` is expected to fail.
