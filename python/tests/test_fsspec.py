@@ -104,6 +104,13 @@ def test_a_move_is_a_rename(fs, home):
     assert fs.info(f"{home}/into/f")["ino"] == inode
 
 
+def test_a_directory_is_renamed_if_both_names_end_with_a_slash(fs, home):
+    fs.mkdir(f"{home}/step.tmp")
+    fs.pipe_file(f"{home}/step.tmp/model", b"weights")
+    fs.mv(f"{home}/step.tmp/", f"{home}/step/", recursive=True)
+    assert fs.find(home) == [f"{home}/step/model"]
+
+
 def test_a_move_to_a_link_to_a_directory_goes_into_that_directory(fs, home):
     fs.pipe({f"{home}/{name}": b"" for name in ("a", "b", "old/kept", "new/kept")})
     for link, target in {"latest": "old", "next": "new", "c": f"{home}/new/kept"}.items():
