@@ -192,8 +192,8 @@ class File(io.BufferedIOBase):
 
     def read(self, size: int | None = -1) -> bytes:
         with self._handles.here().lock:
-            data = self.pread(sys.maxsize if size is None or size < 0 else size, self._position)
-            self._position += len(data)
+            data = self.pread(sys.maxsize if size is None or size < 0 else size, start := self._position)
+            self._advance(start, len(data))
             return data
 
     def read1(self, size: int = -1) -> bytes:
@@ -201,18 +201,18 @@ class File(io.BufferedIOBase):
 
     def readinto(self, buffer: Memory) -> int:
         with self._handles.here().lock:
-            filled = self.pread_into(buffer, self._position)
-            self._position += filled
+            filled = self.pread_into(buffer, start := self._position)
+            self._advance(start, filled)
             return filled
 
     def readline(self, size: int | None = -1) -> bytes:
         limit, guess = sys.maxsize if size is None or size < 0 else size, _LINE_GUESS_BYTES
         with self._handles.here().lock:
             while True:
-                block = self.pread(min(guess, limit), self._position)
+                block = self.pread(min(guess, limit), start := self._position)
                 if (end := block.find(b"\n") + 1) or len(block) < guess:
                     line = block[: end or None]
-                    self._position += len(line)
+                    self._advance(start, len(line))
                     return line
                 guess *= 8
 
@@ -225,12 +225,10 @@ class File(io.BufferedIOBase):
 
     def write(self, data: Memory) -> int:
         with self._handles.here().lock:
-            if self._flags & O_APPEND:
-                offset, length = self._writer().append(as_buffer(data))
-            else:
-                offset, length = self._position, self.pwrite(data, self._position)
-            self._position = offset + length
-            return length
+            try:
+                return self._writer().write_next(self, as_buffer(data), self._flags & O_APPEND != 0)
+            finally:
+                self._has_changed = True
 
     def seek(self, offset: int, whence: int = SEEK_SET) -> int:
         if whence not in (SEEK_SET, SEEK_CUR, SEEK_END):
@@ -296,15 +294,23 @@ class File(io.BufferedIOBase):
     def _next_line(self) -> bytes:
         """All iterators share the fetched lines, which are void after a seek, a read or a change."""
         with self._handles.here().lock:
-            is_current = self._position == self._lines_position and not self._has_changed
+            start = self._position
+            is_current = start == self._lines_position and not self._has_changed
             if not (line := self._lines.readline() if is_current else b""):
                 self._has_changed = False
-                block = self.pread(_LINES_BYTES, self._position)
+                block = self.pread(_LINES_BYTES, start)
                 self._lines = io.BytesIO(block[: block.rfind(b"\n") + 1])
                 if not (line := self._lines.readline()):
                     return self.readline()
-            self._position = self._lines_position = self._position + len(line)
+            self._lines_position = start + len(line)
+            self._advance(start, len(line))
             return line
+
+    def _advance(self, start: int, length: int) -> None:
+        """Moves past what was read at `start`. Like Python's own files, it fails if a signal handler came between."""
+        if self._position != start:
+            raise RuntimeError(f"reentrant call inside {self!r}")
+        self._position = start + length
 
     def _leave_proxy(self) -> None:
         """The next call opens the file again, through this process's own connection."""

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use catena_client::{AttributeChanges, InodeId, Result, Serial};
 use catena_types::Buffer;
+use pyo3::intern;
 use pyo3::prelude::*;
 
 use crate::backend::Backend;
@@ -57,6 +58,26 @@ impl Handle {
         let memory = Memory::of(data)?;
         let bytes = memory.bytes();
         Ok((self.change(python, || self.backend.client()?.append(self.handle, bytes))?, bytes.len()))
+    }
+
+    /// Writes at the position of a Python `File`, or appends, and moves that position past the bytes. Python code could
+    /// not do this, because a signal handler can run between any two of its steps, and write to the file too.
+    fn write_next(
+        &self,
+        python: Python<'_>,
+        file: &Bound<'_, PyAny>,
+        data: &Bound<'_, PyAny>,
+        appends: bool,
+    ) -> PyResult<usize> {
+        let position = intern!(python, "_position");
+        let (offset, length) = if appends {
+            self.append(python, data)?
+        } else {
+            let offset = file.getattr(position)?.extract()?;
+            (offset, self.write(python, offset, data)?)
+        };
+        file.setattr(position, offset + length as u64)?;
+        Ok(length)
     }
 
     fn truncate(&self, python: Python<'_>, size: u64) -> PyResult<()> {

@@ -240,6 +240,44 @@ def test_signals_that_are_handled_disturb_no_call(client, home):
     Child(work).result()
 
 
+@pytest.mark.parametrize("handler_raises", [False, True])
+def test_a_write_after_a_signal_does_not_replace_the_one_before(client, home, handler_raises):
+    path, data, handled = f"{home}/f", noise(16 * MIB, 1), []
+
+    def work():
+        def on_signal(*_):
+            if handler_raises:
+                raise TimeoutError
+            handled.append(file.write(b"preempted"))
+
+        signal.signal(signal.SIGALRM, on_signal)
+        with client.open(path, "wb") as file:
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.001)  # It usually arrives during the write.
+                file.write(data)
+                while not handled:
+                    pass
+            except TimeoutError:
+                file.write(b"preempted")
+
+    Child(work).result()
+    with client.open(path) as file:
+        is_right = file.read() in (data + b"preempted", b"preempted" + data * (not handler_raises))
+    assert is_right
+
+
+def test_a_read_fails_if_a_signal_handler_has_moved_its_position(client, home, monkeypatch):
+    with client.open(f"{home}/f", "w+b") as file:
+        file.write(b"first\nsecond\n")
+        pread = file.pread
+        monkeypatch.setattr(file, "pread", lambda *arguments: (pread(*arguments), file.seek(6))[0])
+        for read in (file.read, file.readline, lambda: next(iter(file))):
+            file.seek(0)
+            with pytest.raises(RuntimeError, match="reentrant"):
+                read()
+            assert file.tell() == 6
+
+
 def test_the_examples_in_the_guide_run(lab):
     guide = (REPOSITORY / "docs/python.md").read_text()
     exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), {})
