@@ -126,6 +126,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: one text wrapper's error kept the others from being saved at exit](python-one-wrapper-kept-others-from-being-saved.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
+| [In Python, a write after a signal replaced the write before it](python-signal-handler-overwrote-a-write.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
@@ -170,6 +171,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
+| [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
+| [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |

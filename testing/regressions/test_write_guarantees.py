@@ -1,6 +1,7 @@
 """What a call's answer promises about a write: that it is saved, whole, visible, or has not happened."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import functools
@@ -522,6 +523,42 @@ def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
     if isinstance(write.outcome(), InterruptedError):
         has_happened = eventually(lambda: os.pread(theirs, 3, 0) == b"new", 5)
         expect(not has_happened, "the write gave EINTR, and its bytes are in the file")
+
+
+def test_a_hidden_callers_append_that_gives_eintr_at_sigterm_has_not_happened(lab):
+    def append(descriptor):
+        """Returns the last record, if it gave `EINTR`. Python's own `pwritev` would hide that error."""
+        number = 0
+        while True:
+            record = ctypes.create_string_buffer(b"<%d>" % number)
+            vector = (ctypes.c_size_t * 2)(ctypes.addressof(record), len(record.value))
+            is_stored = libc.pwritev2(descriptor, vector, 1, ctypes.c_long(0), os.RWF_APPEND) > 0
+            is_refused = not is_stored and ctypes.get_errno() == errno.EINTR
+            if stopping:
+                return record.value if is_refused else None
+            number += not is_refused
+
+    def append_there(name):
+        with open(lab.path(1, name), "ab", buffering=0) as log:
+            while not stopping:
+                log.write(b".")
+                time.sleep(0.002)
+
+    lab.up(hidden_callers=True)
+    for turn in range(6):
+        stopping, names = [], [f"log-{turn}-{number}" for number in range(16)]
+        descriptors = [os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT) for name in names]
+        others = [in_thread(append_there, name) for name in names]
+        appends = [in_thread(append, descriptor) for descriptor in descriptors]
+        time.sleep(1)
+        has_exited = stop(lab, "mount-0")
+        stopping.append(True)
+        wait_until(has_exited, "the mount exits")
+        for name, call, other in zip(names, appends, others, strict=True):
+            other.outcome()
+            refused, found = call.result(), read_file(lab.path(1, name))
+            expect(not refused or refused not in found, f"{refused} gave EINTR, and is in the file")
+        lab.do("start", "mount-0")
 
 
 def test_sigterm_saves_the_stores_to_a_mapping(lab):

@@ -426,10 +426,14 @@ impl Adapter {
                     || self.growth.is_call_unfinished(InodeId(header.node), node, |part| part.end == offset));
             // With the true size in the kernel, the next append comes at another offset than a plain write.
             let fetch = || self.client.getattr(InodeId(header.node)).errno();
-            let true_size = self.files.getattr(node, header.pid, fetch)?.size;
+            // The error of this fetch must not hide what the write has done. `EINTR` would say that nothing has changed.
+            let true_size = self.files.getattr(node, header.pid, fetch).map(|found| found.size);
             if outcome == Err(Errno::AGAIN) {
+                let true_size = true_size.map_err(|errno| if is_cut_short { Errno::IO } else { errno })?;
                 self.files.note_refused_write(node, header.unique, *id, range.end, true_size);
                 return Err(if is_cut_short { Errno::IO } else { AMBIGUOUS });
+            } else if outcome.is_ok() && true_size.is_err() {
+                return Err(Errno::IO);
             }
         }
         outcome
