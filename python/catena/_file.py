@@ -307,7 +307,7 @@ class File(io.BufferedIOBase):
             return line
 
     def _advance(self, start: int, length: int) -> None:
-        """Moves past what was read at `start`. Like Python's own files, it fails if a signal handler came between."""
+        """Moves past what was read at `start`. As Python's files do, it fails if a handler came between."""
         if self._position != start:
             raise RuntimeError(f"reentrant call inside {self!r}")
         self._position = start + length
