@@ -12,6 +12,7 @@ from harness import (
     eventually,
     expect,
     in_thread,
+    known_issue,
     read_file,
     summary,
     write_file,
@@ -41,12 +42,30 @@ def test_a_chain_with_two_full_drives_serves_reads_after_a_power_cut(lab):
     expect(found == old[MIB:], f"with all servers back, a read gives {summary(found)}")
 
 
-def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab):
+def drop_preallocation_of_index(lab, server):
+    """Leaves the index as if its file system had had no room when it last grew."""
+    index = lab.drive(server) / "index"
+    lab.signal(signal.SIGSTOP, server)
+    os.truncate(index, index.stat().st_size)
+    lab.run("fallocate", "--dig-holes", index)
+    lab.signal(signal.SIGCONT, server)
+
+
+@pytest.mark.parametrize(
+    "full",
+    [
+        "data",
+        pytest.param("index", marks=known_issue("restored-drive-brings-back-a-failed-write", sometimes=True)),
+    ],
+)
+def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab, full):
     lab.up(cache_mib=0)
     old, new = os.urandom(CHUNK), os.urandom(MIB)
     write_file(lab.path(0, "file"), old)
     for server in lab.members("file")[1:]:
         lab.do("drive-fault", server, "full")
+        if full == "index":
+            drop_preallocation_of_index(lab, server)
     # Meta would fence the writer, and that later write would show the restored drive to be an old copy.
     for server in lab.servers():
         lab.do("cut", "meta-0", "--from", server)
@@ -66,7 +85,8 @@ def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab):
     if not lab.becomes_healthy(30):
         return  # The manager has refused its restored store, which is no wrong answer.
     lab.do("heal", "meta-0")
-    found = in_thread(read_file, lab.path(1, "file")).result()
+    found = attempt(read_file, lab.path(1, "file"), seconds=60)
+    expect(isinstance(found, bytes), f"a read gives {found!r}")
     expect(found == old or not has_failed, "the write that failed is in the file after all")
 
 

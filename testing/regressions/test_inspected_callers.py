@@ -122,6 +122,59 @@ def test_appends_go_to_the_end_after_a_truncate_has_overtaken_an_asynchronous_wr
         os.unlink(here)
 
 
+@known_issue("append-after-an-overtaken-write-overwrote-data", sometimes=True)
+def test_an_append_goes_to_the_end_after_a_truncate_has_overtaken_a_write_in_a_full_queue(lab):
+    def submit(operation, descriptor, count):
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffers[operation]))
+        block = struct.pack("QIIHhIQQq16x", 0, 0, 0, operation, 0, descriptor, address, PAGE, 0)
+        blocks = (ctypes.c_char_p * count)(*[block] * count)
+        checked(libc.syscall(AsyncIo.SUBMIT, contexts[operation], c_long(count), blocks))
+
+    def has_written(seconds):
+        event, limit = ctypes.create_string_buffer(32), struct.pack("qq", seconds, 0)
+        context = contexts[AsyncIo.WRITE]
+        return libc.syscall(AsyncIo.GET_EVENTS, context, c_long(1), c_long(1), event, limit) == 1
+
+    def move_limit():
+        usual = setting.read_bytes()
+        with open(setting, "wb", buffering=0) as file:
+            while not stop[0]:
+                file.write(b"%d" % reads)
+                file.write(usual)
+
+    lab.up()
+    reads, stop = 800, mmap.mmap(-1, 1)
+    buffers, contexts = [mmap.mmap(-1, PAGE), mmap.mmap(-1, PAGE)], [c_long(), c_long()]
+    buffers[AsyncIo.WRITE][:] = b"w" * PAGE
+    for context, depth in zip(contexts, (reads, 1), strict=True):
+        checked(libc.syscall(AsyncIo.SETUP, depth, ctypes.byref(context)))
+    device = os.stat(lab.path(0)).st_dev
+    setting = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device)) / "max_background"
+    write_file(lab.path(0, "file"), bytes(2 * PAGE))
+    write_file(lab.path(0, "other"), bytes(PAGE))
+    direct = os.open(lab.path(0, "file"), os.O_RDWR | os.O_DIRECT)
+    other = os.open(lab.path(0, "other"), os.O_RDONLY | os.O_DIRECT)
+    os.write(os.open(lab.path(1, "other"), os.O_WRONLY), b"theirs")
+    lab.do("pause", "mount-1")  # The reads wait for its lease, and keep their places in the queue.
+    submit(AsyncIo.READ, other, reads)
+
+    # A write waits in the queue if that fills just as the kernel admits it. A moving limit makes that likely.
+    in_process(move_limit)
+    deadline, is_queued = time.monotonic() + 5, False
+    while not is_queued and time.monotonic() < deadline:
+        submit(AsyncIo.WRITE, direct, 1)
+        is_queued = not has_written(1)
+    stop[0] = 1
+    os.ftruncate(direct, 100)
+    lab.do("resume", "mount-1")
+    wait_until(lambda: not is_queued or has_written(1), "the write has ended")
+    os.fsync(direct)
+    before = os.pread(direct, 2 * PAGE, 0)
+    outcome = attempt(os.pwritev, direct, [b"appended"], 0, os.RWF_APPEND, seconds=60)
+    found = os.pread(direct, 2 * PAGE, 0)
+    expect(found == before + b"appended", f"the append gave {outcome!r}, and the file holds {summary(found)}")
+
+
 @pytest.mark.parametrize("has_ring", [False, True])
 def test_an_append_that_is_not_found_is_refused_once_only_if_its_process_has_a_ring(lab, has_ring):
     def append():

@@ -187,6 +187,19 @@ def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
 
 
+@known_issue("punched-chunks-still-count")
+def test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks(lab):
+    lab.up(mounts=1)
+    lab.admin("quota", "--bytes", "40M")
+    write_file(lab.path(0, "log"), bytes(32 * MIB))
+    descriptor = os.open(lab.path(0, "log"), os.O_WRONLY)
+    for offset in range(0, 28 * MIB, 2 * MIB):
+        checked(libc.fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, offset, 2 * MIB))
+    os.close(descriptor)
+    outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
+    expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
+
+
 def test_chunks_that_are_written_again_after_a_punch_keep_their_bytes(lab):
     lab.up(cache_mib=0)
     descriptor = os.open(lab.path(0, "log"), os.O_RDWR | os.O_CREAT)
@@ -346,6 +359,32 @@ def test_a_file_can_be_extended_although_a_block_of_its_frozen_last_chunk_is_los
         lab.flip_bit(server, data[:64])
     outcome = attempt(write_file, tree / "file", b"more", MIB)
     expect(outcome is None, f"a write at the end gives {outcome!r}")
+
+
+@known_issue("refused-zero-range-grows-the-file", sometimes=True)
+def test_a_zero_range_that_loses_the_last_quota_to_another_writer_leaves_the_size_alone(lab):
+    lab.up(servers=1, mounts=3)
+    lab.path(0, "tree").mkdir()
+    here, following, there = lab.paths("tree/file")
+    size = 4 * MIB + 680_000
+    write_file(here, b"A" * size)
+    lab.catena("snapshot", "create", here.parent, "before")
+    lab.admin("quota", "--bytes", "10M")
+    os.pread(os.open(following, os.O_RDONLY), 1, 0)
+    descriptor = os.open(here, os.O_WRONLY)
+    os.pwrite(descriptor, b"B", 0)
+    os.fsync(descriptor)
+
+    # Once the file has grown, the call waits to tell a host that has it open.
+    lab.do("pause", "mount-1")
+    call = in_thread(lambda: checked(libc.fallocate(descriptor, ZERO_RANGE, size + 1, 5000))).settle()
+    attempt(read_file, there)  # This recalls the owner, and the quota that it was granted.
+    attempt(write_file, lab.path(2, "other"), bytes(MIB))
+    lab.do("resume", "mount-1")
+    outcome, found = call.outcome(), os.fstat(descriptor).st_size
+    expect(
+        outcome == 0 or found == size, f"the call gave {outcome!r}, and the file has grown to {found} bytes"
+    )
 
 
 def test_a_zero_range_that_the_quota_refuses_leaves_the_size_alone(lab):

@@ -822,6 +822,28 @@ def test_a_store_is_seen_at_once_on_its_host(lab, change):
         expect(seen == [value, value], f"after a store of {value}, the other mapping and pread give {seen}")
 
 
+def move_with_one_instruction(target, source, length):
+    """`memcpy` uses `rep movsb` on many x86 processors, and that needs both pages at once."""
+    code = mmap.mmap(-1, PAGE, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    code.write(bytes.fromhex("4889d1 f3a4 c3"))
+    signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)
+    move = signature(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+    move = move if os.uname().machine == "x86_64" else ctypes.memmove
+    move(target, source, length)
+
+
+@known_issue("two-mappings-on-one-host-disagree", sometimes=True)
+def test_bytes_can_be_copied_within_a_page_between_two_mappings_of_a_renamed_file(lab):
+    def copy():
+        source, target = Mapping(before, PAGE), Mapping(after, PAGE)
+        move_with_one_instruction(target.address + 1024, source.address, 512)
+
+    lab.up()
+    before, after = open_before_and_after(lab, "rename")
+    outcome = in_process(copy).outcome(10)
+    expect(outcome is None, f"the copy ends with {outcome!r}")
+
+
 def test_bytes_can_be_copied_between_two_mappings_of_a_renamed_file(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -833,13 +855,7 @@ def test_bytes_can_be_copied_between_two_mappings_of_a_renamed_file(lab):
 
     def copy():
         source, target = Mapping(before, 64 * PAGE), Mapping(after, 64 * PAGE)
-        # `memcpy` uses `rep movsb` on many x86 processors, and that needs both pages at once.
-        code = mmap.mmap(-1, PAGE, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
-        code.write(bytes.fromhex("4889d1 f3a4 c3"))
-        signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)
-        move = signature(ctypes.addressof(ctypes.c_char.from_buffer(code)))
-        move = move if os.uname().machine == "x86_64" else ctypes.memmove
-        move(target.address + 6 * PAGE + 1024, source.address, len(data))
+        move_with_one_instruction(target.address + 6 * PAGE + 1024, source.address, len(data))
         target.sync()
 
     outcome = in_process(copy).outcome()
