@@ -105,6 +105,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
+| [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
 | [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |

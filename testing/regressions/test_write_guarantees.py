@@ -705,6 +705,25 @@ def test_a_schedule_leaves_a_cut_off_hosts_writes_alone(lab):
     assert read_file(tree / "file") == b"data"
 
 
+@pytest.mark.parametrize("event", ["upgrade", "crash"])
+def test_a_host_that_only_has_a_file_open_leaves_a_cut_off_writer_its_writes(lab, event):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    os.open(there, os.O_RDONLY)
+    writer = os.open(here, os.O_WRONLY)
+    time.sleep(4)  # The file stops counting as contended, so that the write is buffered.
+    os.write(writer, b"new")
+    lab.do("cut", "mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    lab.catena("remount", lab.path(1)) if event == "upgrade" else lab.crash("mount-1")
+    time.sleep(4)  # The new process follows the file's size again.
+    lab.do("heal", "mount-0")
+    outcome = attempt(os.fsync, writer, seconds=60)
+    expect(outcome is None, f"fsync gives {outcome!r}")
+    assert read_file(there) == b"new"
+
+
 def test_a_schedule_leaves_a_cut_off_host_its_descriptors_and_stores(lab):
     lab.up()
     (tree := lab.path(0, "tree")).mkdir()

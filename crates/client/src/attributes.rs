@@ -172,6 +172,12 @@ impl Client {
         Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
     }
 
+    /// As [`Self::getattr`], but it fails rather than cost a silent writer its lease.
+    pub fn getattr_if_heard(&self, inode: InodeId) -> Result<Attributes> {
+        let inode = self.core.inode(inode)?;
+        Ok(Attributes::new(inode.id, &self.core.status_for(&inode, Want::StatusIfHeard)?))
+    }
+
     /// The size that [`Self::getattr`] gives. This needs no names lease.
     pub fn size(&self, inode: InodeId) -> Result<u64> {
         let inode = self.core.inode(inode)?;
@@ -293,15 +299,19 @@ fn has_no_xattrs(inode: &Inode) -> bool {
 
 impl Core {
     pub fn status(&self, inode: &Arc<Inode>) -> Result<meta::Attributes> {
+        self.status_for(inode, Want::Status)
+    }
+
+    fn status_for(&self, inode: &Arc<Inode>, want: Want) -> Result<meta::Attributes> {
         let mut state = inode.state.lock();
         loop {
             inode.wait_while(&mut state, State::is_mode_ending)?;
-            if state.allows(Want::Status) && inode.session.is_valid() {
+            if state.allows(want) && inode.session.is_valid() {
                 state.recently_used = true;
                 return Ok(state.attributes);
             }
             let ended_epoch = state.ended_epoch;
-            let info = self.acquire(inode, &mut state, Want::Status, None)?;
+            let info = self.acquire(inode, &mut state, want, None)?;
             // Meta's size is out of date while we own the file. If our ownership ended during the call, we no longer
             // know the size either, so ask again.
             if state.ended_epoch != ended_epoch || state.is_mode_ending() {

@@ -269,7 +269,7 @@ impl State {
     pub fn allows(&self, want: Want) -> bool {
         match want {
             Want::Name => self.held,
-            Want::Status => self.names && self.knows_contents(),
+            Want::Status | Want::StatusIfHeard => self.names && self.knows_contents(),
             Want::WriteBack => self.owner.is_some(),
             _ if self.owns_only_for_stores() => false,
             Want::Read => self.mode != LeaseMode::None,

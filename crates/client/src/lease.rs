@@ -67,7 +67,7 @@ impl Core {
         // Meta turns a cached lease into ownership without recalling it, which spares the pages a drop.
         let keeps_pages = state.mode == LeaseMode::Cached
             && (has_pages || !state.write_backs.is_empty())
-            && !matches!(want, Want::Name | Want::Status);
+            && !matches!(want, Want::Name | Want::Status | Want::StatusIfHeard);
         let want = if keeps_pages && !wants_no_sharing { Want::Own } else { want };
         // Meta would recall a conflicting mode. Releasing it with the request saves that round trip.
         let is_in_the_way = (state.mode == LeaseMode::Cached && !keeps_pages)

@@ -191,7 +191,7 @@ impl Volume {
 fn check_only_reads(operation: &Operation) -> Result<(), Error> {
     match operation {
         Operation::Lookup { want, .. } | Operation::Acquire { want, .. }
-            if matches!(want, Want::Name | Want::Status | Want::Read | Want::Cache) =>
+            if matches!(want, Want::Name | Want::Status | Want::StatusIfHeard | Want::Read | Want::Cache) =>
         {
             Ok(())
         }

@@ -145,7 +145,7 @@ impl Volume {
         let awaits_size = || {
             let is_status = matches!(
                 waiter.operation,
-                Operation::Acquire { want: Want::Status, .. }
+                Operation::Acquire { want: Want::Status | Want::StatusIfHeard, .. }
                     | Operation::Lookup { want: Want::Status, .. }
                     | Operation::LookupWithPrefetch { .. }
             );

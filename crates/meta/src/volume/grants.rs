@@ -12,7 +12,7 @@ use std::time::Duration;
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Moment};
 use catena_wire::meta::{
-    Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Unsynced, Want,
+    Attributes, Error, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Unsynced, Want,
 };
 
 use super::journal::Gate;
@@ -48,6 +48,13 @@ pub struct CallContext {
 impl Volume {
     pub(super) fn acquire(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
         let client = context.client;
+        if want == Want::StatusIfHeard {
+            let writers = [Right::Owned, Right::SharedWrite].map(|it| self.leases.holders_of(inode, it));
+            if writers.into_iter().flatten().any(|writer| self.tree.is_expired(writer)) {
+                return Err(Error::WriterIsSilent.into());
+            }
+            return self.acquire(context, inode, Want::Status);
+        }
         if !self.tree.inodes.contains_key(&inode) {
             return Ok(self.describe_view(client, inode, want)?);
         }

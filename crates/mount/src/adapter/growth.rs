@@ -5,6 +5,7 @@
 //! [follows](Client::follow_size) those files, and the other host's call waits for the raise. The sizes are also fetched
 //! once a second, since nothing is announced by the previous release, or to a host that is cut off.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -55,7 +56,8 @@ impl Growth {
             told.upgrade().iter().for_each(|growth| growth.raise_to_announced(inode, buffered_size))
         });
         let repeat = move || {
-            while weak.upgrade().inspect(|growth| growth.poll_open_files()).is_some() {
+            let mut behind = BTreeSet::new();
+            while weak.upgrade().inspect(|growth| behind = growth.poll_open_files(&behind)).is_some() {
                 std::thread::sleep(INTERVAL);
             }
         };
@@ -108,7 +110,11 @@ impl Growth {
     }
 
     /// A file that is open for writing is left out unless it is mapped, so that writers do not poll meta.
-    fn poll_open_files(&self) {
+    ///
+    /// No program has asked for these sizes, so they must not cost a silent writer its unsynced writes. Returns the files
+    /// that could not catch up, which the next poll gets as `were_behind`.
+    fn poll_open_files(&self, were_behind: &BTreeSet<InodeId>) -> BTreeSet<InodeId> {
+        let mut behind = BTreeSet::new();
         let mut is_writable = BTreeMap::<InodeId, bool>::new();
         for (_, inode, options) in self.client.open_handles() {
             *is_writable.entry(inode).or_default() |= options.write;
@@ -116,12 +122,21 @@ impl Growth {
         for (inode, is_writable) in is_writable {
             if self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed)
                 || self.files.may_have_lost_raise(inode)
+                || were_behind.contains(&inode)
             {
-                self.catch_up(inode);
-            } else if !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
+                let has_failed = Cell::new(false);
+                let getattr = || self.client.getattr_if_heard(inode).inspect_err(|_| has_failed.set(true));
+                self.raise(inode, None, true, getattr, || false);
+                if !has_failed.get() {
+                    continue;
+                }
+                behind.insert(inode);
+            }
+            if behind.contains(&inode) || !is_writable || !self.files.nodes_with_pages(inode).is_empty() {
                 self.raise(inode, None, false, || self.client.published_attributes(inode), || false);
             }
         }
+        behind
     }
 
     /// Raises the remembered size to what `getattr` gives. `is_current` says that it includes the announced writes.

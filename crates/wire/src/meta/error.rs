@@ -196,6 +196,9 @@ pub enum Error {
     /// The name does not lead to what [`Requester::copied`](super::Requester::copied) describes.
     #[error("it changed while it was being moved")]
     Changed,
+    /// The answer to [`Want::StatusIfHeard`](super::Want::StatusIfHeard) if a writer's session has expired.
+    #[error("a host that writes the file is silent")]
+    WriterIsSilent,
 }
 
 impl Error {
@@ -212,7 +215,7 @@ impl Error {
             Self::Invalid | Self::BadSnapshotName | Self::BadSchedule => libc::EINVAL,
             Self::NotPermitted | Self::Sticky | Self::NeedsAdmin | Self::MayNotSnapshot => libc::EPERM,
             Self::CrossVolume | Self::SnapshotCrossesVolumes => libc::EXDEV,
-            Self::VolumeRoot | Self::Changed => libc::EBUSY,
+            Self::VolumeRoot | Self::Changed | Self::WriterIsSilent => libc::EBUSY,
             Self::TooManyLinks | Self::TooManySnapshots | Self::TooManySchedules => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,

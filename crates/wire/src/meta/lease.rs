@@ -83,6 +83,9 @@ pub enum Want {
     WriteBack,
     /// As `Own`, for pages that may never be modified. Since protocol version 8.
     Map,
+    /// As `Status`, but it fails with `WriterIsSilent` rather than take a lease from an expired session. It is for
+    /// questions that no program has asked. Since protocol version 8.
+    StatusIfHeard,
 }
 
 /// Which writes may have returned on an owner without being durable. Meta concludes from it what is lost with the owner.

@@ -110,6 +110,7 @@ impl Service for Meta {
                 if let Operation::Acquire { want, .. } = &mut call.operation {
                     *want = match *want {
                         Want::Cache => Want::Read,
+                        Want::StatusIfHeard => Want::Name,
                         Want::WriteBack | Want::Map => Want::Own,
                         known => known,
                     };

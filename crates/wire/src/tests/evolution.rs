@@ -102,7 +102,12 @@ fn a_meta_server_of_protocol_7_is_asked_only_for_leases_that_it_knows() {
         operation: Operation::Acquire { inode: catena_types::InodeId(1), want, unsynced: Default::default() },
         withdraw: false,
     };
-    for (want, older) in [(Want::Cache, Want::Read), (Want::Map, Want::Own), (Want::WriteBack, Want::Own)] {
+    for (want, older) in [
+        (Want::Cache, Want::Read),
+        (Want::Map, Want::Own),
+        (Want::WriteBack, Want::Own),
+        (Want::StatusIfHeard, Want::Name),
+    ] {
         let request = Request::CallAsWitness(acquire(want));
         assert_eq!(Meta::downgrade(&request, 7), Some(Request::Call(acquire(older))));
         assert_eq!(Meta::downgrade(&request, 8), None);
