@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: an exit can leave an unclosed compressed file unreadable](python-exit-leaves-a-compressed-file-unended.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
-| [A drive that loses a write can serve an old block that has the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
@@ -186,6 +185,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
+| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |

@@ -1,20 +1,25 @@
-# A drive that loses a write can serve an old block that has the same checksum
+# A drive that lost a write served an old block that had the same checksum
 
-**Status:** open. **Kind:** wrong answer. **Area:** drives and chains.
+**Status:** fixed. **Kind:** wrong answer. **Area:** drives and chains.
 
 **How it showed.** A file of records that end with their own CRC-32C was overwritten and synced. In a power cut to one server, its drive lost that write to the data file, but kept the later write to its log.
 With all servers up again, reads gave the old and the new bytes by turns, and `fsck --data` found no damage. It needs both such data and a drive that ignores flushes. The previous release does the same.
 
 **Found by.** An outside tester of the data path.
 
-**Cause.** A resync compares versions. Only each block's CRC shows whether its bytes reached the drive, and all blocks of such data have the same CRC. So whatever such data was at that address before passes.
+**Cause.** A resync compares versions. Only each block's CRC showed whether its bytes had reached the drive, and all blocks of such data have the same CRC. So whatever such data was at that address before passed.
 A seed does not help, because a CRC is linear.
 
-**Fix.** None has been built. Two are left to try:
+**Fix.** A drive stores a second check with each block that it writes: 32 bits of its XXH3 hash. Every read from the device compares it, and a block that fails counts as corrupt.
+So such data is now repaired like any other. The drive judges only its own copy, and by what it wrote itself, so a bad copy cannot condemn a good one, even after a power cut to the whole chain.
 
-- Store a second hash for each write, and verify recent writes when a drive opens as unproven. That changes the log's format.
-- Have an unproven drive copy again every chunk that its log names. That can be many gigabytes after each reboot. It is safe only while proven members serve: after a power cut to the whole chain, the bad copy could replace both good ones.
+No message changes, and no format level is needed. In the index the hashes follow the record, and in the log they are the keys of changes that change nothing. The previous release skips both.
+A block that it wrote has no hash, and is checked only by its CRC until it is written again. So are all blocks of a chunk that it has changed, or moved from the log to the index, after a rollback.
 
-Use drives with power-loss protection, or turn off their volatile write caches. Wiping the drive after its power cut also removes the old bytes.
+We did not build two other fixes. Verifying recent writes when a drive opens would have to guess how many the device may have lost.
+Copying them again from another member could replace both good copies with the bad one, after a power cut to the whole chain.
 
-**Test.** `test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum` in `testing/regressions/test_corrupt_blocks.py` is expected to fail.
+**Cost.** A server hashes all that it writes to a drive or reads from one, but not what it serves from its cache. The hash alone took 0.09 to 0.12 CPU-s for each GiB in memory, on a busy AMD EPYC.
+The index doubles, from 1.1 to 2.3 KB for each whole chunk, measured on 200,000 chunks. Opening a drive reads the index, and so takes up to twice as long. That time, and the throughput of a cluster, were not measured.
+
+**Test.** `test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum` and the test after it, in `testing/regressions/test_corrupt_blocks.py`, and `crates/chunks/src/tests/same_checksums.rs`.

@@ -16,7 +16,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -498,8 +497,8 @@ def test_scattered_writes_are_saved_although_a_block_among_them_is_lost(lab, los
     expect_contents(lab, data)
 
 
-@known_issue("lost-write-hides-behind-the-same-checksum")
-def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum(lab):
+def lose_a_write_of_sealed_records(lab, *others):
+    """Cuts the power to `others` and to storage-0, which loses a write. Returns the file's versions."""
     lab.up(cache_mib=0)
     server, length = "storage-0", 8 * BLOCK
     data_file, versions = lab.drive(server) / "data-0", []
@@ -513,15 +512,25 @@ def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checks
         return offset >= 0 and (old := before[offset : offset + length]) in versions[:-1] and (offset, old)
 
     offset, old = wait_until(overwrite, "a write reuses the space of an older version")
-    lab.power_cut(server)
+    lab.power_cut(server, *others)
     with open(data_file, "r+b", buffering=0) as file:
         os.pwrite(file.fileno(), old, offset)
         os.fsync(file.fileno())
-    lab.do("start", server)
+    lab.each("start", server, *others)
     assert lab.becomes_healthy()
+    return versions
+
+
+def test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum(lab):
+    versions = lose_a_write_of_sealed_records(lab)
     lab.kill("storage-1", "storage-2")
     found = attempt(read_file, lab.path(1, "file"))
     expect(found not in versions[:-1], "a read gives the bytes from before a synced write")
+
+
+def test_an_old_block_that_has_the_same_checksum_is_repaired_after_a_power_cut_to_the_whole_chain(lab):
+    versions = lose_a_write_of_sealed_records(lab, "storage-1", "storage-2")
+    expect_only_copy_is_whole(lab, versions[-1], "storage-0")
 
 
 def test_a_joiner_that_has_patched_a_corrupt_block_saves_that_before_it_is_a_member(lab):

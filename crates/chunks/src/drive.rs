@@ -356,7 +356,7 @@ impl Drive {
             .map(|catalog_entry| catalog_entry.entry.committed.clone());
         match recent {
             Some(committed) => Ok(committed.map(|record| record.state.clone())),
-            None => self.engine.fail_on_error(self.engine.index.committed((chain, chunk))),
+            None => self.engine.fail_on_error(self.engine.index.state((chain, chunk))),
         }
     }
 

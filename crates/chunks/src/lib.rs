@@ -25,6 +25,7 @@
 //! | `drive`, `reservation`, `pinned`, `reader` | The public calls: reserve, stage and commit a write; pin a version and read it |
 //! | `engine` | Recovery, group commit and checkpoints |
 //! | `catalog`, `record`, `patch` | In-memory state, the stored description of a chunk, and how a write changes it |
+//! | `hash` | The second check of each block, which shows a lost write where the checksum cannot |
 //! | `log/` | The write-ahead log, its inline data, and the commit watermark |
 //! | `index/` | The B-tree of checkpointed records, and digests of their ranges |
 //! | `disk/` | The files themselves, the allocation of space, and fault injection |
@@ -37,7 +38,7 @@
 //! - Changes become durable in the order in which they were made. Only commits and purges are visible
 //!   before they are durable.
 //! - The engine verifies a checksum before it uses anything from the disk. Bytes that a [`Reader`] passes on are
-//!   verified by their receiver.
+//!   verified by their receiver. Every block that is read from the device is also compared with its hash.
 //! - The disk must write a 512-byte sector atomically. That is how recovery tells a torn write from corruption.
 
 mod cache;
@@ -46,6 +47,7 @@ mod disk;
 mod drive;
 mod engine;
 mod error;
+mod hash;
 mod index;
 mod log;
 mod maintenance;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, ChunkState, Patch, Payload, checksum};
 
 use crate::disk::runs::{Run, UNIT_BYTES, length, whole_units};
+use crate::hash::BlockHash;
 use crate::record::{Checksum, Extent, Record};
 use crate::{Error, Result};
 
@@ -73,13 +74,14 @@ impl NewVersion {
         let kept = base.state.length.min(patch.keep);
         let mut merge =
             Merge { base, kept, payload, copy: padded_copy(payload, &written), written: &written };
-        let checksums = (0..state.length)
+        let (checksums, hashes) = (0..state.length)
             .step_by(BLOCK_BYTES as usize)
-            .map(|start| Checksum(merge.block(start..state.length.min(start + BLOCK_BYTES), &read_block)))
-            .collect();
+            .map(|start| merge.block(start..state.length.min(start + BLOCK_BYTES), &read_block))
+            .map(|(checksum, hash)| (Checksum(checksum), hash))
+            .unzip();
         let bytes = merge.copy.map_or_else(|| payload.bytes().clone(), Buffer::freeze);
         let extents = base.extents_in(0..kept.min(written.start)).chain(base.extents_in(written.end..kept));
-        Ok(Self { record: Record { state, extents: extents.collect(), checksums }, written, bytes })
+        Ok(Self { record: Record { state, extents: extents.collect(), checksums, hashes }, written, bytes })
     }
 
     /// The record, given where the bytes went.
@@ -127,20 +129,28 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
-    /// Completes one block of the new version, and returns its checksum.
-    fn block(&mut self, block: Range<u32>, read_block: impl Fn(Range<u32>) -> Option<Payload>) -> u32 {
+    /// Completes one block of the new version, and returns its checksum and its hash.
+    fn block(
+        &mut self,
+        block: Range<u32>,
+        read_block: impl Fn(Range<u32>) -> Option<Payload>,
+    ) -> (u32, BlockHash) {
         let number = (block.start / BLOCK_BYTES) as usize;
         let base_block = self.base.widen(block.clone());
         let kept = (self.kept.clamp(block.start, block.end) - block.start) as usize;
         let new = self.new_part(&block);
         if new.len() == block.len() {
-            return self.payload.checksums()[number - (self.payload.offset() / BLOCK_BYTES) as usize];
+            let bytes =
+                &self.payload.bytes()[(block.start - self.payload.offset()) as usize..][..block.len()];
+            let checksum = self.payload.checksums()[number - (self.payload.offset() / BLOCK_BYTES) as usize];
+            return (checksum, BlockHash::of(bytes));
         }
         if new.is_empty() && kept == 0 && block.len() == ZEROS.len() {
-            return *ZERO_BLOCK_CHECKSUM;
+            // It is not stored, so the device cannot lose it.
+            return (*ZERO_BLOCK_CHECKSUM, BlockHash::UNKNOWN);
         }
         if new.is_empty() && kept == block.len() && base_block == block {
-            return self.base.checksums[number].0;
+            return (self.base.checksums[number].0, self.base.hash(number as u32));
         }
         let mut scratch = Vec::new();
         let bytes = match self.copy.as_mut().filter(|_| !new.is_empty()) {
@@ -154,10 +164,10 @@ impl Merge<'_> {
         if survivors.iter().any(|range| !range.is_empty()) {
             // The old block is corrupt, and the caller accepts that. A new checksum would make its lost bytes look valid, so the block gets a
             // checksum that fails.
-            let Some(old) = read_block(base_block) else { return poison(bytes) };
+            let Some(old) = read_block(base_block) else { return (poison(bytes), BlockHash::UNKNOWN) };
             survivors.into_iter().for_each(|range| bytes[range.clone()].copy_from_slice(&old.bytes()[range]));
         }
-        checksum(bytes)
+        (checksum(bytes), BlockHash::of(bytes))
     }
 
     /// What the payload covers of `block`, counting from the block's start.

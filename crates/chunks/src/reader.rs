@@ -1,7 +1,7 @@
 //! Gives a client's read its bytes, a part at a time, from the cache or straight from the device.
 //!
-//! The device fills a buffer of huge pages, and the caller may lend those pages to a socket, so the server's processor
-//! never touches the bytes. Nothing here verifies them: whoever receives them must.
+//! The device fills a buffer of huge pages, and the caller may lend those pages to a socket, so the server never copies
+//! the bytes. It compares them with their [hashes](crate::hash), but whoever receives them must verify their checksums.
 //!
 //! Invariants:
 //! - Memory that may have been lent is reused only after [`Loan::repay`]. Otherwise its pages are left to the kernel.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use crate::disk::runs::{Run, UNIT_BYTES, subtract, whole_units};
+use crate::hash::BlockHash;
 
 /// Identifies a chunk on a drive.
 pub type Key = (ChainId, ChunkId);
@@ -56,6 +57,9 @@ pub struct Record {
     /// In the chunk's order. What they leave out reads as zeros.
     pub extents: Vec<Extent>,
     pub checksums: Vec<Checksum>,
+    /// One for each block, or none if the previous release stored the record. [`crate::hash`] encodes them.
+    #[serde(skip)]
+    pub hashes: Vec<BlockHash>,
 }
 
 impl TryFrom<(ChunkState, Vec<Extent>, Vec<Checksum>)> for Record {
@@ -74,7 +78,11 @@ impl TryFrom<(ChunkState, Vec<Extent>, Vec<Checksum>)> for Record {
         let fits = state.length <= CHUNK_BYTES
             && reach.is_some_and(|reach| reach <= state.length)
             && checksums.len() == state.length.div_ceil(BLOCK_BYTES) as usize;
-        if fits { Ok(Self { state, extents, checksums }) } else { Err("a record contradicts itself") }
+        if fits {
+            Ok(Self { state, extents, checksums, hashes: Vec::new() })
+        } else {
+            Err("a record contradicts itself")
+        }
     }
 }
 
@@ -95,6 +103,10 @@ impl Record {
     pub fn checksums_in(&self, range: Range<u32>) -> Vec<u32> {
         let blocks = (range.start / BLOCK_BYTES) as usize..range.end.div_ceil(BLOCK_BYTES) as usize;
         self.checksums[blocks].iter().map(|checksum| checksum.0).collect()
+    }
+
+    pub fn hash(&self, number: u32) -> BlockHash {
+        self.hashes.get(number as usize).copied().unwrap_or(BlockHash::UNKNOWN)
     }
 
     /// Fills the block at `offset` with bytes that do not match its checksum. Zeros will not always do, since some data
@@ -125,6 +137,8 @@ impl Record {
         if is_same {
             let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
             self.extents = before.chain(other.extents_in(block)).chain(after).collect();
+            self.hashes.resize(self.checksums.len(), BlockHash::UNKNOWN);
+            self.hashes[number as usize] = other.hash(number);
         }
         is_same
     }
@@ -255,7 +269,7 @@ mod tests {
         let extent = Extent { offset: 0, length: 5000, address: UNIT_BYTES };
         let state = ChunkState { length: 5000, ..ChunkState::default() };
         let checksums = vec![Checksum(1); 5000_u32.div_ceil(BLOCK_BYTES) as usize];
-        let intact = Record { state, extents: vec![extent], checksums };
+        let intact = Record { state, extents: vec![extent], checksums, hashes: Vec::new() };
         let decoded = |record: &Record| postcard::from_bytes::<Record>(&encode(record)).ok();
         assert_eq!(decoded(&intact).as_ref(), Some(&intact));
         assert_eq!(decoded(&Record { checksums: Vec::new(), ..intact.clone() }), None);

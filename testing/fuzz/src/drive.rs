@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, Index, Key, Log, RealDisk, Record};
+use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, Index, Key, Log, RealDisk};
 use catena_chunks::{Drive, Options};
 use catena_types::heartbeat::Lineage;
 use catena_types::*;
@@ -51,7 +51,7 @@ static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
     drop(open(&path).unwrap());
     let file = Directory::lock(Arc::new(RealDisk), &path).unwrap().open("index").unwrap();
     let index = Index::open(file, 0, Arc::default()).unwrap();
-    let record = |number| index.committed::<Record>((CHAIN, chunk(number))).unwrap().unwrap();
+    let record = |number| index.committed((CHAIN, chunk(number))).unwrap().unwrap();
     let mut rows = Vec::from_iter((0..3).map(|number| postcard::to_stdvec(&record(number)).unwrap()));
     rows.push(postcard::to_stdvec(&index.summary().unwrap()).unwrap());
     let log_secret = index.log_secret().unwrap();

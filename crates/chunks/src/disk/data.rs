@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, mem};
 
-use catena_types::{Buffer, ChunkId, Payload};
+use catena_types::{BLOCK_BYTES, Buffer, ChunkId, Payload};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, fadvise};
 
@@ -166,7 +166,7 @@ impl Data {
     }
 
     /// Reads whole blocks of a chunk into the start of `buffer`, which must be page-aligned and have room for whole
-    /// units.
+    /// units. It leaves the checksums to the caller, and gives filler that fails them for a block that fails its hash.
     pub fn read_unverified(&self, record: &Record, range: Range<u32>, buffer: &mut [u8]) -> io::Result<()> {
         let _transfer = self.throttle.admit(stored_bytes(record, range.clone()));
         let mut filled = 0;
@@ -179,6 +179,12 @@ impl Data {
             filled = start + extent.length as usize;
         }
         buffer[filled..range.len()].fill(0);
+        let blocks = buffer[..range.len()].chunks_mut(BLOCK_BYTES as usize);
+        for (number, block) in (range.start / BLOCK_BYTES..).zip(blocks) {
+            if !record.hash(number).allows(block) {
+                record.fill_lost_block(number * BLOCK_BYTES, block);
+            }
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use catena_types::{ChainId, ChunkId, ChunkState, RangeDigest, Version};
 use redb::{ReadTransaction, ReadableTable, Table, TableDefinition, TableError, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use super::{COMMITTED, Records, StoredKey, chain_range, decode, get, key_of, stored};
+use super::{COMMITTED, Records, StoredKey, chain_range, decode, get_state, key_of, stored};
 use crate::Result;
 use crate::log::Position;
 use crate::record::{Key, encode};
@@ -165,7 +165,7 @@ pub fn read(
     for &(chunk, version) in uncheckpointed {
         let position = ranges.partition_point(|range| range.last < chunk);
         if let Some(range) = ranges.get_mut(position).filter(|range| range.contains(chunk)) {
-            let old = get::<ChunkState>(&committed, (chain, chunk))?.map(|state| state.version);
+            let old = get_state(&committed, (chain, chunk))?.map(|state| state.version);
             let change = RangeDigest::term(chunk, version).wrapping_sub(RangeDigest::term(chunk, old));
             range.sum = range.sum.wrapping_add(change);
         }

@@ -30,6 +30,7 @@ pub use self::backend::KnownPages;
 use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
+use crate::hash::{decode_row, encode_row};
 use crate::log::Position;
 use crate::record::{Change, Entry, Inventory, Key, Record, StagedByChain, encode};
 use crate::volume_bytes::VolumeBytes;
@@ -229,9 +230,12 @@ impl Index {
         transaction.commit().unwrap();
     }
 
-    /// A chunk's committed [`Record`], or just the [`ChunkState`] that it starts with.
-    pub fn committed<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
+    pub fn committed(&self, key: Key) -> Result<Option<Arc<Record>>> {
         get(&self.tree.begin_read()?.open_table(COMMITTED)?, key)
+    }
+
+    pub fn state(&self, key: Key) -> Result<Option<ChunkState>> {
+        get_state(&self.tree.begin_read()?.open_table(COMMITTED)?, key)
     }
 
     pub fn list(
@@ -256,7 +260,7 @@ impl Index {
         let entries = table.iter()?.map(|row| {
             let (key, record) = row?;
             let key = key_of(key.value());
-            Ok((key, Entry { committed: self.committed(key)?, staged: Some(decode(record.value())?) }))
+            Ok((key, Entry { committed: self.committed(key)?, staged: Some(decode_row(record.value())?) }))
         });
         entries.collect()
     }
@@ -339,10 +343,12 @@ fn apply(
     taken.try_for_each(|run| mark_used(&mut used, run))
 }
 
-fn get<T: DeserializeOwned>(
-    table: &impl ReadableTable<StoredKey, &'static [u8]>,
-    key: Key,
-) -> Result<Option<T>> {
+fn get(table: &impl ReadableTable<StoredKey, &'static [u8]>, key: Key) -> Result<Option<Arc<Record>>> {
+    table.get(stored(key))?.map(|row| decode_row(row.value())).transpose()
+}
+
+/// Decodes only the start of the record.
+fn get_state(table: &impl ReadableTable<StoredKey, &'static [u8]>, key: Key) -> Result<Option<ChunkState>> {
     table.get(stored(key))?.map(|row| decode(row.value())).transpose()
 }
 
@@ -354,7 +360,7 @@ fn put(
 ) -> Result<()> {
     match after {
         _ if before == after => None,
-        Some(record) => table.insert(stored(key), &encode(record)[..])?,
+        Some(record) => table.insert(stored(key), &encode_row(record)[..])?,
         None => table.remove(stored(key))?,
     };
     Ok(())

@@ -31,6 +31,7 @@ use self::inline::{BatchData, Piece};
 use crate::disk::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
 use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
+use crate::hash::{encode_change, push_change};
 use crate::record::{Change, Key, NO_CHAIN, encode};
 use crate::{Error, Result};
 
@@ -122,7 +123,7 @@ impl Log {
         body.extend(encode(&(seal(self.secret, end.batches), Change::ForgetChain)));
         let mut count = 0;
         while count < changes.len() && body.len() < self.change_limit_bytes() {
-            body.extend(encode(&changes[count]));
+            encode_change(&mut body, &changes[count]);
             count += 1;
         }
         let length = (body.len() as u32).to_le_bytes();
@@ -304,7 +305,7 @@ impl Batch {
         while !rest.is_empty() {
             let change;
             (change, rest) = postcard::take_from_bytes(rest).ok()?;
-            changes.push(change);
+            push_change(&mut changes, change);
         }
         Some(Self { number, pages: pages_for(body.len()), data, changes })
     }

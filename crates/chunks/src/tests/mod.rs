@@ -8,6 +8,7 @@ mod digests;
 mod lost_writes;
 mod model;
 mod power;
+mod same_checksums;
 mod scale;
 
 use std::path::Path;
