@@ -399,3 +399,16 @@ def test_a_zero_range_that_the_quota_refuses_leaves_the_size_alone(lab):
     assert outcome == 0 or outcome.errno == errno.EDQUOT
     found = os.fstat(descriptor).st_size
     expect(outcome == 0 or found == size, f"the call gave EDQUOT, and the file has grown to {found} bytes")
+
+
+@known_issue("move-between-volumes-drops-attributes")
+def test_a_move_between_volumes_keeps_the_owner_the_time_and_the_extended_attributes(lab):
+    lab.up("--volumes", 2)
+    source, target = lab.path(0, "file"), lab.path(1, "volume-1/file")
+    write_file(source, b"weights")
+    os.chown(source, 5, 5)
+    os.setxattr(source, "user.step", b"100")
+    os.utime(source, (1000, 1000))
+    lab.package().CatenaFileSystem().mv("/file", "/volume-1/file")
+    found = os.stat(target).st_uid, os.stat(target).st_mtime, os.listxattr(target)
+    expect(found == (5, 1000, ["user.step"]), f"the moved file has {found}")

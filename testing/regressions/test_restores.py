@@ -11,6 +11,7 @@ from harness import (
     eventually,
     expect,
     in_process,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -65,6 +66,20 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     os.truncate(here, left)
     write_file(here, b"new", left + 1)
     expect(attempt(read_file, there) == data[:left] + b"\0new", "a truncation does not remove the damage")
+
+
+@known_issue("restore-misses-a-truncation-that-was-written-over")
+def test_bytes_that_were_truncated_since_the_backup_are_not_restored_as_zeros(lab):
+    lab.up("--etcd")
+    data, (here, there) = os.urandom(3 * MIB), lab.paths("file")
+    write_file(here, data)
+    back_up(lab)
+    os.truncate(here, MIB)
+    write_file(here, b"x", 3 * MIB)
+    damaged = restore(lab)
+    found = attempt(read_file, there, 2 * MIB, MIB)
+    is_reported = damaged == ["/file"] and isinstance(found, OSError)
+    expect(found == data[2 * MIB :] or is_reported, f"listed: {damaged}; the file reads {summary(found)}")
 
 
 def test_an_append_after_a_backup_costs_a_file_that_was_once_in_a_snapshot_nothing(lab):
