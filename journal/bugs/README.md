@@ -30,7 +30,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
 | [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
-| [A host that had been frozen redid a shared write over another host's synced bytes](frozen-host-redid-a-shared-write.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
@@ -94,6 +93,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
+| [A host that had been frozen redid a shared write over another host's synced bytes](frozen-host-redid-a-shared-write.md) | lost data |
 | [Python: a transaction committed an open text file as empty](fsspec-commit-emptied-an-open-text-file.md) | lost data |
 | [Python: closing a compressed file hid dropped writes](fsspec-compressed-file-hid-dropped-writes.md) | lost data |
 | [Python: fsspec's `mv` could lose files](fsspec-move-loses-files.md) | lost data |

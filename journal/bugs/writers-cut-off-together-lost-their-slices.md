@@ -15,7 +15,7 @@ The first host back often has a request waiting for that file, which would take 
 A tester who attacked this fix ended the cut after 10.1 to 10.4 s, so that one host was back just before the others expired. A holder that has just returned therefore does not count either.
 The next tester showed that this holder's calls must then wait until the expired writers have returned or lost their leases. For a while they went on earlier, and a late write could replace synced bytes.
 
-**Cost.** If one of the writers has died, the others' calls to meta wait for up to 6 s after their return. In that time, a write that was still in progress on a host that has yet to return can land after one of the first host back. The two calls overlap, so either order is valid, [unless a lock on another file has ordered them](frozen-host-redid-a-shared-write.md).
+**Cost.** If one of the writers has died, the others' calls to meta wait for up to 6 s after their return. In that time, a write that was still in progress on a host that has yet to return can land after one of the first host back. The two calls overlap, so either order is valid. [A lock that would order them waits](frozen-host-redid-a-shared-write.md).
 
 **Test.** `test_writers_of_slices_that_are_cut_off_together_keep_their_writes` in `testing/regressions/test_write_guarantees.py`, and
 `shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back_for_a_while` and the test after it, in `crates/meta/src/volume/tests/leases.rs`.

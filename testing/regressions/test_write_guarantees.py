@@ -810,20 +810,27 @@ def test_a_frozen_hosts_write_to_a_shared_file_is_not_redone_over_another_hosts(
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
-# It shows only if the pauses and the return fall within seconds of the lease's end.
-@known_issue("frozen-host-redid-a-shared-write", sometimes=True)
-def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_had_passed_on(lab):
+def freeze_a_lock_holder_in_a_shared_write(lab):
+    """Returns host 0's write, host 1's descriptor for that file, and host 2's for the locked file."""
     lab.up(mounts=3)
     write_file(lab.path(2, "file"), b"0" * MIB)
     here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
     held, _, wanted = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("lock"))
     fcntl.flock(held, fcntl.LOCK_EX)
     for descriptor in [there, here] * 50:
+        began = time.monotonic()
         os.pwrite(descriptor, b"1", 5000)
     for server in lab.servers():
         lab.do("cut", "mount-0", "--from", server)
     late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
     lab.signal(signal.SIGSTOP, "mount-0")
+    if time.monotonic() - began > 0.9:
+        pytest.skip("the machine is so slow that the host may have given its idle lease back")
+    return late, there, wanted
+
+
+def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_had_passed_on(lab):
+    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
     began = time.monotonic()
 
     def keep_sharing(until):
@@ -844,6 +851,34 @@ def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_h
     lab.signal(signal.SIGCONT, "mount-0")
     outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, "file"), 0, 4)
     expect(found == b"kept", f"the two writes give {outcomes}, and the file has {found}")
+
+
+def test_a_frozen_hosts_write_replaces_nothing_of_a_writer_whose_session_had_expired_too(lab):
+    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
+    writes, has_lock_passed_on = [], False
+
+    def write_on():  # An idle host would give its lease back.
+        while not has_lock_passed_on:
+            writes.append(os.pwrite(there, b"2", 6000))
+        os.pwrite(there, b"kept", 0)
+        os.fsync(there)
+
+    write = in_thread(write_on)
+    wait_until(lambda: len(writes) > 20, "the other host writes")
+    lab.signal(signal.SIGSTOP, "mount-1")
+    lab.do("cut", "mount-0")
+    wait_until(lambda: lab.log("meta-0").count("session has expired") >= 2, "their leases end")
+    fcntl.flock(wanted, fcntl.LOCK_EX)
+    has_lock_passed_on = True
+    lab.signal(signal.SIGCONT, "mount-1")
+    write.has_ended(0.5)
+    lab.do("heal", "mount-0")
+    lab.do("cut", "mount-0", "--from", "meta-0")
+    lab.signal(signal.SIGCONT, "mount-0")
+    write.result(60)
+    lab.do("heal", "mount-0")
+    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
 def test_a_holder_that_has_lost_its_lock_cannot_empty_the_file_by_its_path(lab):

@@ -163,6 +163,9 @@ pub(crate) struct SharedUse {
     pub last_used: Moment,
     /// Under this epoch, meta keeps appends from being overtaken by overwrites below this offset.
     pub overwritable: Option<(Epoch, u64)>,
+    /// The session has expired under this mode, and other writers' may have too. Their late writes could replace the next
+    /// one, so that asks meta first, which answers once they are back or have lost their leases.
+    pub must_reserve: bool,
     /// A write failed, and may still land.
     pub in_doubt: bool,
     /// Present from the first range lease on.

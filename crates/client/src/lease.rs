@@ -258,6 +258,7 @@ impl Core {
         if state.mode.epoch().is_none() {
             state.end_mode();
         }
+        state.shared.must_reserve = matches!(state.mode, LeaseMode::SharedWrite(_));
     }
 
     /// Drops every lease on the inode, because meta has revoked them. `with_locks` says that the locks are lost too.

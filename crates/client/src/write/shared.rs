@@ -187,9 +187,11 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     }
     let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
     let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
-    if is_admitted && range.end <= size && !touches_hole(&state.layout, range) {
+    let must_reserve = state.shared.must_reserve && !range.is_empty();
+    if is_admitted && !must_reserve && range.end <= size && !touches_hole(&state.layout, range) {
         return Ok(false);
     }
+    let floor = inode.session.floor();
     let operation = Operation::Reserve { inode: inode.id, epoch, bytes: range.clone() };
     let Reply::Reserved(reserved) = Guard::unlocked(state, || inode.session.call(operation))? else {
         return Err(Error::unexpected_reply());
@@ -197,6 +199,8 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     if state.mode != LeaseMode::SharedWrite(epoch) {
         return Err(meta::Error::Revoked.into());
     }
+    // The session may have expired again since meta answered.
+    state.shared.must_reserve &= floor != inode.session.floor();
     state.layout.overlay(&reserved.bound);
     state.attributes.size = state.attributes.size.max(reserved.size);
     if !reserved.extends && chunks_end > state.attributes.size {

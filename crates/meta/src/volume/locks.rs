@@ -2,7 +2,7 @@
 //!
 //! No change that a holder has made can overtake the next holder's. A live client sees to that before each of its calls
 //! returns. A holder that is lost loses its write lease with its locks, and the next lock waits until nobody can use
-//! the file before it has been fenced.
+//! the file before it has been fenced. It also waits, for a limited time, for the other files that the holder shared.
 //!
 //! Deadlocks are found among the calls that are parked here. Each waiter calls again every second, so a new leader
 //! needs no state for that, and a process that has stopped waiting is never taken for a waiter.
@@ -143,6 +143,7 @@ impl Volume {
     /// once it has answered a query that is newer than the call, or has had ample time to.
     fn await_confirmation(&mut self, waiter: &Waiter, inode: InodeId, holder: ClientId) -> Attempt {
         let can_answer = holder.0 & MOUNT_BIT != 0
+            && !self.tree.is_expired(holder)
             && self.sessions.get(&holder).is_some_and(|session| session.newest_level >= QUERIES_FROM);
         let has_answered = self.leases.confirmed_locks.is_some_and(|(client, locked, query)| {
             (client, locked) == (holder, inode) && query > waiter.arrived
@@ -186,7 +187,7 @@ impl Volume {
     }
 
     /// The first live lock in the way. An expired session in the way loses all its locks on the inode, and its write
-    /// lease.
+    /// lease, unless it [keeps them for now](Self::keeps_locks).
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
         self.tree.record(inode)?;
         if wanted.lock.first > wanted.lock.last {
@@ -194,7 +195,9 @@ impl Volume {
         }
         loop {
             match self.tree.locks(inode).iter().find(|held| held.blocks(&wanted)) {
-                Some(&HeldLock { client, .. }) if self.tree.is_expired(client) => {
+                Some(&HeldLock { client, .. })
+                    if self.tree.is_expired(client) && !self.keeps_locks(client, inode) =>
+                {
                     self.drop_locks(inode, client);
                     if self.tree.writers.contains(&(inode, client)) {
                         self.take_mode(inode, client, true);

@@ -30,7 +30,7 @@ use super::journal::Gate;
 use super::leases::Hold;
 use super::takeovers::ReplacedClients;
 use super::{Attempt, Output, Ticket, Volume};
-use crate::tree::{Change, SessionState};
+use crate::tree::{Change, SessionState, Taint};
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
 pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
@@ -46,6 +46,9 @@ const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
 pub const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+/// The longest that a session [keeps its locks](Volume::keeps_locks) after it has expired. It is enough for another writer
+/// to be silent for almost a lease, and then to give the session time to return.
+pub const MAX_LOCK_DELAY: Duration = LEASE_EXPIRES_AFTER.saturating_add(RECONNECTION_TIME.saturating_mul(2));
 /// Several times a healthy client's poll interval.
 const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
@@ -60,6 +63,8 @@ pub struct Session {
     pub floor: Serial,
     /// A little after the end of its last silence.
     awaits_others_until: Moment,
+    /// When it last expired, or when this leader inherited it.
+    expired_at: Moment,
     /// While the session has yet to join at `floor`: what it has claimed so far.
     pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
@@ -223,6 +228,7 @@ impl Volume {
                     floor,
                     joining,
                     last_heard: self.now.moment,
+                    expired_at: self.now.moment,
                     inherited_silence,
                     ..Session::default()
                 },
@@ -271,6 +277,22 @@ impl Volume {
             return Err(self.wait_for_time());
         }
         Ok(())
+    }
+
+    /// Whether an expired session keeps its locks on `locked` for now. It does while it may have a write on its way to another
+    /// shared file, which a live client can still write without asking. Writers that have expired too do not count: they
+    /// ask before their next write, and [wait](Self::await_expired_sessions) then.
+    pub(super) fn keeps_locks(&self, expired: ClientId, locked: InodeId) -> bool {
+        let is_at_risk = |&inode: &InodeId| {
+            let may_be_unfenced =
+                self.tree.writers.contains(&(inode, expired)) || self.tree.taint(inode) == Taint::Suspect;
+            inode != locked
+                && may_be_unfenced
+                && self.leases.get(inode, expired).is_some()
+                && self.tree.writers_of(inode).any(|writer| !self.tree.is_expired(writer))
+        };
+        self.sessions.get(&expired).is_some_and(|it| self.now.moment - it.expired_at < MAX_LOCK_DELAY)
+            && self.shared.keys().any(is_at_risk)
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
@@ -579,9 +601,9 @@ impl Volume {
 
     fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
-        let floor = self.next_serial();
+        let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
-        session.floor = floor;
+        (session.floor, session.expired_at) = (floor, now);
         session.joining = Some(BTreeSet::new());
         session.notices.clear();
         session.lock_queries.clear();

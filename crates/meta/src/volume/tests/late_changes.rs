@@ -3,7 +3,7 @@
 use super::appends::rejoin_with;
 use super::writing::{append, repair, shared_file};
 use super::*;
-use crate::volume::sessions::LEASE_EXPIRES_AFTER;
+use crate::volume::sessions::{LEASE_EXPIRES_AFTER, MAX_LOCK_DELAY, RECONNECTION_TIME};
 
 fn lock(inode: InodeId) -> Operation {
     let lock = Lock { flock: true, owner: 1, kind: LockKind::Write, first: 0, last: u64::MAX, pid: 1 };
@@ -56,6 +56,57 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
         let write = rig.send(C, acquire(inode, Want::Write));
         assert_eq!((repair(&mut rig).0, rig.answer(write)), (vec![ChainId(0)], None));
     }
+}
+
+/// A and B share the first file. A has a lock on the second, and has just expired. B has been silent for `silence`.
+fn expire_a_lock_holder(rig: &mut Rig, silence: Duration) -> (InodeId, InodeId) {
+    let locked = rig.make_written("lock", 10);
+    let (shared, _) = shared_file(rig);
+    rig.call(A, lock(locked)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.peer(B).behaviour = Behaviour::Manual;
+    rig.pass(LEASE_EXPIRES_AFTER - silence);
+    rig.peer(B).behaviour = Behaviour::Silent;
+    rig.pass(silence + TICK);
+    assert!(rig.volume.tree.is_expired(A));
+    (shared, locked)
+}
+
+#[test]
+fn a_lost_holders_lock_waits_until_nobody_can_write_its_other_shared_files_before_the_fence() {
+    let mut rig = Rig::new();
+    let (shared, locked) = expire_a_lock_holder(&mut rig, Duration::from_secs(4));
+    assert_eq!(rig.call(C, lock(locked)), Err(Error::WouldBlock), "B may return at any time");
+    rig.peer(B).behaviour = Behaviour::Manual;
+    rig.pass(RECONNECTION_TIME / 2);
+    assert_eq!(rig.call(C, lock(locked)), Err(Error::WouldBlock), "A has time to return");
+    assert!(rig.volume.tree.writers.contains(&(shared, A)));
+    rig.pass(RECONNECTION_TIME);
+    assert!(!rig.volume.tree.writers.contains(&(shared, A)));
+    assert_eq!(rig.call(C, lock(locked)), Err(Error::WouldBlock), "B can still write without asking");
+    rig.notices(B).into_iter().for_each(|notice| rig.answer_notice(B, notice));
+    assert_eq!(rig.call(C, lock(locked)), Ok(Reply::Done));
+}
+
+#[test]
+fn a_lost_holders_lock_waits_only_so_long_for_a_writer_that_keeps_its_lease() {
+    let mut rig = Rig::new();
+    let (_, locked) = expire_a_lock_holder(&mut rig, Duration::ZERO);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    rig.pass(MAX_LOCK_DELAY / 2);
+    assert_eq!(rig.call(C, lock(locked)), Err(Error::WouldBlock));
+    rig.pass(MAX_LOCK_DELAY / 2);
+    assert_eq!(rig.call(C, lock(locked)), Ok(Reply::Done));
+}
+
+#[test]
+fn shared_writers_that_have_all_expired_keep_their_leases_when_a_lock_passes_on() {
+    let mut rig = Rig::new();
+    let (shared, locked) = expire_a_lock_holder(&mut rig, LEASE_EXPIRES_AFTER - Duration::from_secs(1));
+    rig.pass(Duration::from_secs(2));
+    assert_eq!(rig.call(C, lock(locked)), Ok(Reply::Done));
+    rig.pass(MAX_LOCK_DELAY);
+    assert_eq!(Vec::from_iter(rig.volume.tree.writers_of(shared)), [A, B]);
 }
 
 #[test]
