@@ -36,7 +36,7 @@ use crate::tree::{Change, SessionState, Taint};
 pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
 pub const SESSION_ENDS_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process was stalled. The gap does not count as the clients'
-/// silence.
+/// silence, but what came before it still does.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
 /// The leader counts as isolated when no client is heard for this long: several times a healthy client's poll
 /// interval.
@@ -453,11 +453,11 @@ impl Volume {
         if is_isolated {
             self.postpone_expiry(now);
         }
-        let was_stalled = now - self.ticked > MAX_COUNTED_GAP;
+        let gap = now - self.ticked;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
-            if was_stalled {
-                session.last_heard = now;
+            if gap > MAX_COUNTED_GAP {
+                session.last_heard = now.min(session.last_heard + gap);
             }
             session.recalled.retain(|&(inode, names), since| {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };

@@ -276,6 +276,19 @@ fn a_leader_that_stood_still_blames_no_client() {
 }
 
 #[test]
+fn a_leader_that_keeps_stalling_still_lets_a_silent_session_expire() {
+    let mut rig = Rig::new();
+    rig.peer(A).behaviour = Behaviour::Silent;
+    for _ in 0..4 {
+        assert!(!rig.volume.tree.is_expired(A), "the stalls are counted as its silence");
+        rig.now = later(rig.now, 2 * SECOND);
+        rig.volume.tick(rig.now);
+        rig.pass(3 * SECOND);
+    }
+    assert_eq!([A, B, C].map(|client| rig.volume.tree.is_expired(client)), [true, false, false]);
+}
+
+#[test]
 fn a_contended_file_becomes_shared_and_is_unshared_later() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(A, "file").inode;
