@@ -18,6 +18,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
+| [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A host that keeps failing holds up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [fsspec's `mv` between volumes keeps only a file's bytes and mode](move-between-volumes-drops-attributes.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |

@@ -51,6 +51,42 @@ def drop_preallocation_of_index(lab, server):
     lab.signal(signal.SIGCONT, server)
 
 
+def fill_file_systems_and_indexes(lab):
+    servers = lab.servers()
+    for server in servers:
+        lab.do("drive-fault", server, "full")
+    # Until a drive knows that it is full, it can preallocate again.
+    eventually(lambda: lab.admin("status", check=False).stdout.count("file system is full") >= len(servers))
+    for server in servers:
+        drop_preallocation_of_index(lab, server)
+
+
+@known_issue("full-index-stops-reads", sometimes=True)
+def test_a_file_can_be_read_after_a_full_index_has_refused_a_write_to_it(lab):
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    fill_file_systems_and_indexes(lab)
+    attempt(write_file, here, b"new", 0)
+    found = attempt(read_file, there)
+    expect(found in (b"old", b"new"), f"a read gives {summary(found)}")
+
+
+@known_issue("full-index-stops-reads", sometimes=True)
+def test_drives_with_full_indexes_serve_reads_after_a_power_cut(lab):
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    fill_file_systems_and_indexes(lab)
+    lab.power_cut(*lab.servers())
+    for server in lab.servers():
+        lab.do("start", server, check=False)  # A server exits if it can open no drive.
+    read = in_thread(read_file, there)
+    eventually(lambda: read.has_ended() or all("no drive can be" in lab.log(it) for it in lab.servers()))
+    found = read.outcome(0)
+    expect(found == b"old", f"a read gives {summary(found)}")
+
+
 @pytest.mark.parametrize(
     "full",
     [
