@@ -42,9 +42,12 @@ fn mistakes_are_explained() {
         let future = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, greeting) = (future.local_addr().unwrap(), greeting(&cluster, version));
         std::thread::spawn(move || {
-            let (mut socket, _) = future.accept().unwrap();
-            socket.write_all(&greeting).unwrap();
-            assert_closed(socket);
+            // A client whose handshake has timed out dials again.
+            for mut socket in future.incoming().map(Result::unwrap) {
+                if socket.write_all(&greeting).is_ok() {
+                    assert_closed(socket);
+                }
+            }
         });
         assert!(
             rejection::<Echo>(&cluster.client, address)
