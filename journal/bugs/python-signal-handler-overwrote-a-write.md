@@ -9,8 +9,10 @@ The previous release has the same code.
 
 **Cause.** Python code moved the file's position after the native write. A handler runs exactly there, and so found the old position.
 
-**Fix.** One native call reads the position, writes, and moves the position, and no handler can run inside it. A read whose position a handler has moved raises `RuntimeError`, as Python's own buffered files do.
+**Fix.** `File.write` is one native call, which reads the position, writes, and moves the position, and no handler can run inside it. A read whose position a handler has moved raises `RuntimeError`, as Python's own buffered files do.
+
+At first, Python code still ran after that call. A tester found that a handler's exception there made an `io.BufferedWriter` store its bytes twice, as it always had in append mode.
 
 **Cost.** None.
 
-**Test.** `test_a_write_after_a_signal_does_not_replace_the_one_before` and the test after it in `python/tests/test_files.py`.
+**Test.** `test_a_write_after_a_signal_does_not_replace_the_one_before` and the two tests after it in `python/tests/test_files.py`.

@@ -20,7 +20,7 @@ from contextlib import suppress
 from operator import index
 from os import O_ACCMODE, O_APPEND, O_RDONLY, SEEK_CUR, SEEK_END, SEEK_SET
 from sys import is_finalizing, modules
-from types import ModuleType
+from types import MethodType, ModuleType
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._process import PerProcess, native
@@ -112,6 +112,15 @@ def _flags_of(mode: str) -> int:
     if kind not in _FLAGS or "b" not in mode:
         raise ValueError(f"the mode must be rb, wb, xb or ab, with or without a +, and not {mode!r}")
     return _FLAGS[kind] & ~O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
+
+
+class _NativeWrite:
+    """A method that runs no Python code, and so no signal handler, once the bytes have been written."""
+
+    def __get__(self, file: File | None, _: type | None = None) -> Callable[..., Any]:
+        if file is None:
+            return lambda file, data: file._opener.write(file, data)
+        return MethodType(file._opener.write, file)
 
 
 class File(io.BufferedIOBase):
@@ -223,12 +232,12 @@ class File(io.BufferedIOBase):
         while line := self._next_line():
             yield line
 
-    def write(self, data: Memory) -> int:
-        with self._handles.here().lock:
-            try:
-                return self._writer().write_next(self, as_buffer(data), self._flags & O_APPEND != 0)
-            finally:
-                self._has_changed = True
+    if TYPE_CHECKING:
+
+        def write(self, data: Memory) -> int: ...
+
+    else:
+        write = _NativeWrite()
 
     def seek(self, offset: int, whence: int = SEEK_SET) -> int:
         if whence not in (SEEK_SET, SEEK_CUR, SEEK_END):
@@ -305,6 +314,13 @@ class File(io.BufferedIOBase):
             self._lines_position = start + len(line)
             self._advance(start, len(line))
             return line
+
+    def _lock(self) -> object:
+        return self._handles.here().lock
+
+    def _prepare_write(self, data: Memory) -> tuple[Handle, Any, bool]:
+        """For the native `write`, which holds the lock. The last value says whether it appends."""
+        return self._writer(), as_buffer(data), self._flags & O_APPEND != 0
 
     def _advance(self, start: int, length: int) -> None:
         """Moves past what was read at `start`. As Python's files do, it fails if a handler came between."""

@@ -60,26 +60,6 @@ impl Handle {
         Ok((self.change(python, || self.backend.client()?.append(self.handle, bytes))?, bytes.len()))
     }
 
-    /// Writes at the position of a Python `File`, or appends, and moves that position past the bytes. Python code could
-    /// not do this, because a signal handler can run between any two of its steps, and write to the file too.
-    fn write_next(
-        &self,
-        python: Python<'_>,
-        file: &Bound<'_, PyAny>,
-        data: &Bound<'_, PyAny>,
-        appends: bool,
-    ) -> PyResult<usize> {
-        let position = intern!(python, "_position");
-        let (offset, length) = if appends {
-            self.append(python, data)?
-        } else {
-            let offset = file.getattr(position)?.extract()?;
-            (offset, self.write(python, offset, data)?)
-        };
-        file.setattr(position, offset + length as u64)?;
-        Ok(length)
-    }
-
     fn truncate(&self, python: Python<'_>, size: u64) -> PyResult<()> {
         let changes = AttributeChanges { size: Some(size), ..Default::default() };
         self.change(python, || {
@@ -136,4 +116,32 @@ impl Handle {
             change()
         })
     }
+}
+
+/// `File.write`: writes at the file's position, or appends, and moves that position past the bytes.
+///
+/// Python code could not do this, because a signal handler can run between any two of its steps. One that wrote would find
+/// the old position, and one that raised would make a buffer around the file store its bytes again.
+#[pyfunction]
+pub fn write(file: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<usize> {
+    let python = file.py();
+    let position = intern!(python, "_position");
+    let write_locked = || -> PyResult<usize> {
+        let (handle, data, appends): (Bound<'_, Handle>, Bound<'_, PyAny>, bool) =
+            file.call_method1(intern!(python, "_prepare_write"), (data,))?.extract()?;
+        file.setattr(intern!(python, "_has_changed"), true)?;
+        let (offset, length) = if appends {
+            handle.get().append(python, &data)?
+        } else {
+            let offset = file.getattr(position)?.extract()?;
+            (offset, handle.get().write(python, offset, &data)?)
+        };
+        file.setattr(position, offset + length as u64)?;
+        Ok(length)
+    };
+    let lock = file.call_method0(intern!(python, "_lock"))?;
+    lock.call_method0(intern!(python, "acquire"))?;
+    let outcome = write_locked();
+    lock.call_method0(intern!(python, "release"))?;
+    outcome
 }

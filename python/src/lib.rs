@@ -24,7 +24,7 @@ mod _native {
     #[pymodule_export]
     use crate::batch::read;
     #[pymodule_export]
-    use crate::handle::Handle;
+    use crate::handle::{Handle, write};
     #[pymodule_export]
     use crate::process::{is_inherited, leave};
     #[pymodule_export]

@@ -1,5 +1,6 @@
 """Files and batches, and the mount's promises as they apply to them."""
 
+import contextlib
 import ctypes
 import errno
 import io
@@ -264,6 +265,24 @@ def test_a_write_after_a_signal_does_not_replace_the_one_before(client, home, ha
     with client.open(path) as file:
         is_right = file.read() in (data + b"preempted", b"preempted" + data * (not handler_raises))
     assert is_right
+
+
+def test_a_buffer_around_a_file_is_stored_once_although_a_signal_handler_raises(client, home):
+    def work():
+        def on_signal(*_):
+            raise TimeoutError
+
+        signal.signal(signal.SIGALRM, on_signal)
+        with io.BufferedWriter(client.open(f"{home}/f", "wb"), 32 * MIB) as file:
+            file.write(bytes(16 * MIB))
+            with contextlib.suppress(TimeoutError):
+                signal.setitimer(signal.ITIMER_REAL, 0.001)  # It usually arrives during the flush.
+                file.flush()
+                while True:
+                    pass
+
+    Child(work).result()
+    assert client.stat(f"{home}/f").st_size == 16 * MIB
 
 
 def test_a_read_fails_if_a_signal_handler_has_moved_its_position(client, home, monkeypatch):
