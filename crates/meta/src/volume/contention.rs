@@ -29,11 +29,13 @@ struct History {
     conflicts: u8,
     conflicts_until: Moment,
     last_user: Option<ClientId>,
+    /// Until then a slice is being written beside another host that has the file open for writing.
+    slice_until: Moment,
 }
 
 impl History {
     fn is_recent(&self, now: Moment) -> bool {
-        now < self.no_names_until.max(self.conflicts_until) || self.was_lately_busy(now)
+        now < self.no_names_until.max(self.conflicts_until).max(self.slice_until) || self.was_lately_busy(now)
     }
 
     fn was_lately_busy(&self, now: Moment) -> bool {
@@ -106,6 +108,15 @@ impl Contention {
 
     pub fn record_conflict(&mut self, inode: InodeId, now: Moment) {
         self.inodes.entry(inode).or_default().conflict(now);
+    }
+
+    pub fn record_slice(&mut self, inode: InodeId, now: Moment) {
+        self.inodes.entry(inode).or_default().slice_until = now + CONFLICT_WINDOW;
+    }
+
+    /// Whether the file's only active writer still needs its shared lease, since it could not buffer as the owner.
+    pub fn has_recent_slice(&self, inode: InodeId, now: Moment) -> bool {
+        self.inodes.get(&inode).is_some_and(|history| now < history.slice_until)
     }
 
     pub fn may_grant_names(&self, inode: InodeId, now: Moment) -> bool {

@@ -174,6 +174,7 @@ impl Volume {
                 let alone = readers.is_none()
                     && second.is_none()
                     && self.run_count(inode) <= MAX_OWNED_RUNS
+                    && !self.contention.has_recent_slice(inode, self.now.moment)
                     && first.is_some_and(|writer| {
                         !self.backlogs.has_records_of_others(inode, writer)
                             && !self.has_other_appender(inode, writer)
@@ -352,15 +353,19 @@ impl Volume {
         let has_other_writers = self.leases.holders_of(inode, Right::SharedWrite).next().is_some();
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
+        let is_slice_among_writers = want == Want::WriteSlice && self.has_other_writer(inode, client);
         let is_for_sharing = has_other_writers
             || self.has_other_appender(inode, client)
-            || (want == Want::WriteSlice && self.has_other_writer(inode, client))
+            || is_slice_among_writers
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
         let keeps_dirty_tail = self.may_keep_dirty_tail(inode);
         if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing && !keeps_dirty_tail {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
+            if is_slice_among_writers {
+                self.contention.record_slice(inode, self.now.moment);
+            }
             return Ok(LeaseMode::SharedWrite(epoch));
         }
         self.quiesce(inode, Some(client))?;

@@ -90,6 +90,9 @@ impl Volume {
         if !leased.is_empty() {
             self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
             self.quota_ledger.add_grant(inode, (leased.end - start) * CHUNK);
+            if self.has_other_writer(inode, client) {
+                self.contention.record_slice(inode, self.now.moment);
+            }
         }
         Ok(leased)
     }

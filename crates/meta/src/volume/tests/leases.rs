@@ -221,6 +221,19 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
 }
 
 #[test]
+fn the_writer_of_a_slice_keeps_its_shared_lease_for_a_while_beside_an_idle_writer() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.call(B, Operation::SetWriter { inode, is_writer: true, report: 1 }).unwrap();
+    rig.pass(5 * SECOND);
+    assert!(matches!(mode(&rig.info(A, acquire(inode, Want::WriteSlice))), LeaseMode::SharedWrite(_)));
+    rig.pass(SECOND);
+    assert!(rig.volume.tree.writers.contains(&(inode, A)));
+    rig.pass(2 * SECOND);
+    assert!(!rig.volume.tree.writers.contains(&(inode, A)));
+}
+
+#[test]
 fn a_shared_writer_has_time_to_return_although_another_was_back_just_before_it_expired() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
