@@ -673,6 +673,29 @@ def test_an_overwrite_of_a_shared_file_changes_its_times(lab):
         expect(all(is_later), f"write {number} advanced mtime and ctime on each host: {is_later}")
 
 
+def test_a_buffered_slice_changes_the_times_and_a_later_utime_stays(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    writer = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.ftruncate(writer, 256 * MIB)
+    other = os.open(there, os.O_WRONLY)
+    for descriptor in (other, writer, other):
+        os.pwrite(descriptor, b"x", 255 * MIB)
+
+    def times():
+        statuses = [os.fstat(writer), os.stat(there)]
+        return [getattr(status, name) for status in statuses for name in ("st_mtime_ns", "st_ctime_ns")]
+
+    for number in range(4):
+        before = times()
+        os.pwrite(writer, bytes(4 * MIB), number * 4 * MIB)
+        is_later = [new > old for new, old in zip(times(), before, strict=True)]
+        expect(all(is_later), f"write {number} advanced mtime and ctime on each host: {is_later}")
+    os.utime(there, (1000, 1000))
+    os.close(writer)
+    expect(os.stat(here).st_mtime == 1000, "the time that was set after the last write is gone")
+
+
 def test_stat_shows_no_size_inside_a_write_that_spans_two_chunks(lab):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), bytes(PAGE))

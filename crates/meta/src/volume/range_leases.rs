@@ -11,6 +11,7 @@
 //! - A lease is durable, and ends at the latest with its holder's `SharedWrite` mode. A holder that is lost
 //!   taints the write epoch. Its chunks are never bound, so the sweep collects them.
 //! - No exact size is reported, and no append is ordered, while a lease reaches past the size.
+//! - The times that `stat` reports are no earlier than any write that has been buffered under a lease.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -192,6 +193,14 @@ impl Volume {
             }
         }
         Ok(())
+    }
+
+    /// Sets the file's times to the present if one of these holders has a range lease, under which it may just have
+    /// written. The times are stored, so that they do not go back if the lease is returned unused or is lost.
+    pub(super) fn touch_if_leased(&mut self, inode: InodeId, counts: impl Fn(&Self, ClientId) -> bool) {
+        if self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| counts(self, holder)) {
+            self.grow(inode, 0);
+        }
     }
 
     /// Returns whether the lease is gone. Otherwise it has been recalled.

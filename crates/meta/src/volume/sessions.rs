@@ -616,6 +616,7 @@ impl Volume {
             .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
+            self.touch_if_leased(inode, |_, holder| holder == client);
             self.edit_hold(inode, client, |hold| hold.expire());
             self.drop_from_followers(inode, client);
             self.unshare_if_used_without(inode, client);

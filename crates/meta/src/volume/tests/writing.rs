@@ -412,3 +412,31 @@ fn one_pass_trims_all_dirty_tails_a_few_at_a_time() {
         rig.finish(Ok(Layout::default()));
     }
 }
+
+#[test]
+fn the_times_cover_the_writes_under_a_range_lease_and_stop_once_its_holder_has_expired() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.call(A, truncate(inode, 20 * CHUNK)).unwrap();
+    let granted = [A, B, A, B, A].map(|client| rig.info(client, acquire(inode, Want::Write)));
+    let LeaseMode::SharedWrite(epoch) = mode(&granted[4]) else { panic!("the file is not shared") };
+    rig.call(A, Operation::LeaseRange { inode, epoch, needed: 10..11, ahead: 0 }).unwrap();
+    assert!(rig.volume.tree.is_leased(inode, 10));
+    let times = |rig: &mut Rig| {
+        let attributes = rig.info(C, acquire(inode, Want::Status)).attributes;
+        [attributes.modified, attributes.changed]
+    };
+    rig.pass(TICK);
+    assert_eq!(times(&mut rig), [rig.now.wall; 2]);
+    assert_eq!(rig.store.load().tree().inodes[&inode].record.modified, rig.now.wall);
+
+    [A, B].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
+    rig.pass(Duration::from_secs(5));
+    let last_write = rig.now.wall;
+    rig.pass(Duration::from_secs(10));
+    let at_expiry = times(&mut rig);
+    assert!(at_expiry.iter().all(|&time| time > last_write));
+    rig.pass(TICK);
+    assert!(rig.volume.tree.is_leased(inode, 10));
+    assert_eq!(times(&mut rig), at_expiry);
+}
