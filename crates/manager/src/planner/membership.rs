@@ -97,7 +97,18 @@ impl Planner {
             }
             drop_heirs(chain);
         }
-        Outcome { waiting, changed: (&chain.members, &chain.heirs) != (&before.0, &before.1) }
+        let changed = (&chain.members, &chain.heirs) != (&before.0, &before.1);
+        // A restored table lists former members even for a chain that then turns out to have all its copies.
+        if !waiting
+            && !changed
+            && members.len() >= usize::from(self.settings.copies)
+            && members.iter().all(|&(_, condition)| condition == Condition::Intact)
+            && chain.unreconciled.is_empty()
+            && !chain.is_suspect
+        {
+            chain.former.clear();
+        }
+        Outcome { waiting, changed }
     }
 
     /// Lets the only member take a fence, by ending the wait for the unreconciled replicas. They become former holders, as

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use catena_types::{Chain, ChainId, Era, TargetId};
-use catena_wire::manager::{Admin, Response};
+use catena_wire::manager::{Admin, Response, TargetState};
 
 use super::cluster::{Cluster, State};
 use super::seconds;
@@ -142,4 +142,20 @@ fn a_drive_that_has_had_a_grant_stays_a_member_if_it_says_so_or_the_backup_does(
     let restored = cluster.chains();
     cluster.run(seconds(5));
     assert_eq!((members(&cluster), cluster.chains()), (latest, restored));
+}
+
+#[test]
+fn a_server_that_was_rebuilt_elsewhere_before_a_restore_can_be_drained_and_discards_its_copies() {
+    let mut cluster = Cluster::of(4);
+    cluster.set([3], State::Killed);
+    cluster.order(Admin::Drain, 3, None);
+    cluster.run(seconds(5));
+    cluster.until_replicated(seconds(600));
+    let (backup, latest) = (cluster.back_up(), members(&cluster));
+    cluster.restart(3);
+    let rebuild = cluster.rebuild(backup);
+    cluster.restore(rebuild);
+    cluster.until(seconds(30), |it| it.drives(3).iter().all(|drive| drive.state == TargetState::Drained));
+    cluster.until(seconds(30), |it| it.drives(3).iter().all(|drive| drive.stored_bytes == 0));
+    assert_eq!(members(&cluster), latest);
 }
