@@ -387,6 +387,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
+| [`sendfile` into a file that another host had extended gave `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |

@@ -1033,6 +1033,18 @@ def test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied(l
     expect(outcome == 6, f"the write gives {outcome!r}")
 
 
+def test_sendfile_can_write_a_slice_after_another_host_has_written_the_next(lab):
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(lab.scratch / "source", b"a" * PAGE)
+    source, target = os.open(lab.scratch / "source", os.O_RDONLY), os.open(here, os.O_WRONLY | os.O_CREAT)
+    write_file(there, b"b" * PAGE, PAGE)
+    # Python's own call would hide an EINTR by trying again.
+    outcome = attempt(lambda: checked(libc.sendfile(target, source, None, ctypes.c_size_t(PAGE))))
+    expect(outcome == PAGE, f"sendfile gives {outcome!r}")
+    expect(read_file(there) == b"a" * PAGE + b"b" * PAGE, "the slice is in the wrong place")
+
+
 def test_a_store_over_another_hosts_synced_write_succeeds(lab):
     lab.up()
     for number in range(10):
