@@ -104,6 +104,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a transaction could leave files under their hidden names](fsspec-transaction-left-files-uncommitted.md) | lost data |
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
+| [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
@@ -369,6 +370,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
+| [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: a forked child could not choose its temporary directory](python-fork-fixed-the-temporary-directory.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |

@@ -64,10 +64,14 @@ _FLAGS = {
 
 
 def as_buffer(memory: Memory) -> Any:
-    """Tensors lack the buffer protocol, so they are seen through numpy. Nothing is copied."""
-    torch = modules.get("torch")
+    """Tensors and arrays of times lack the buffer protocol, so numpy gives a view. Nothing is copied."""
+    torch, numpy = modules.get("torch"), modules.get("numpy")
+    if numpy is not None and isinstance(memory, numpy.ndarray) and memory.dtype.kind in "mM":
+        memory = memory.view(numpy.int64)
     if torch is None or not isinstance(memory, torch.Tensor):
-        return memory
+        # The native code needs a shape and strides, which scalars and ctypes objects leave out.
+        view = memoryview(cast(Any, memory))
+        return view if view.ndim else view.cast("B")
     if not memory.is_contiguous():
         raise ValueError("the tensor is not contiguous")
     return memory.detach().reshape(-1).view(torch.uint8).numpy()

@@ -26,7 +26,7 @@ from fsspec.utils import other_paths, stringify_path
 
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
-from ._transaction import Compressed, Draft, Transaction
+from ._transaction import Compressed, Draft, Transaction, hidden_beside
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
@@ -296,7 +296,7 @@ class CatenaFileSystem(AbstractFileSystem):
         """
         status, copied = self.client.stat(source, follow_symlinks=False), []
         if stat.S_ISLNK(status.st_mode):
-            self.client.symlink(self.client.readlink(source), target)
+            self._replace_with_link(self.client.readlink(source), target)
         elif stat.S_ISDIR(status.st_mode):
             # As a rename does, it replaces only an empty directory.
             with suppress(FileNotFoundError):
@@ -308,6 +308,15 @@ class CatenaFileSystem(AbstractFileSystem):
         else:
             status = self._replace_with_copy(source, target)
         return [*copied, (source, status)]
+
+    def _replace_with_link(self, destination: str, target: str) -> None:
+        self.client.symlink(destination, hidden := hidden_beside(target))
+        try:
+            self.client.rename(hidden, target)
+        except BaseException:
+            with suppress(OSError):
+                self.client.unlink(hidden)
+            raise
 
     def _replace_with_copy(self, source: str, target: str) -> stat_result:
         with self.client.open(source) as original:
@@ -358,7 +367,31 @@ class CatenaFileSystem(AbstractFileSystem):
         self, lpath: Any, rpath: Any, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **extra: Any
     ) -> None:
         """fsspec only looks whether the name is free, and would overwrite a file that appears after that."""
+        if mode != "create":
+            self._refuse_same_file(rpath, lpath)
         super().put_file(lpath, rpath, callback, mode, exclusive=mode == "create", **extra)
+
+    def get_file(self, rpath: Any, lpath: Any = None, *arguments: Any, **options: Any) -> None:
+        self._refuse_same_file(rpath, lpath)
+        super().get_file(rpath, lpath, *arguments, **options)
+
+    def _refuse_same_file(self, remote: Any, local: Any) -> None:
+        """A local path may be on a mount, where emptying the target would empty the source."""
+
+        def local_status() -> stat_result | None:
+            try:
+                return os.stat(local)
+            except (OSError, TypeError):
+                return None
+
+        if (before := local_status()) is None or not stat.S_ISREG(before.st_mode):
+            return
+        if (status := self._status(remote)) is None or status.st_ino != before.st_ino:
+            return
+        # Another file system may use the same number, but hardly the same time. A write may change that time.
+        times = [before.st_ctime_ns, (local_status() or before).st_ctime_ns]
+        if min(times) <= status.st_ctime_ns <= max(times):
+            raise shutil.SameFileError(f"{remote} and {local} are the same file")
 
     def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         with self.client.open(path) as file:

@@ -63,6 +63,10 @@ class Compressed(io.BufferedIOBase):
         return int(self._codec.tell())
 
 
+def hidden_beside(path: str) -> str:
+    return posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
+
+
 class Draft(File):
     """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
 
@@ -71,8 +75,7 @@ class Draft(File):
         self._failure: BaseException | None = None
         #: What `open` has put around it, outermost first.
         self.wrappers: list[io.TextIOWrapper | Compressed] = []
-        hidden = posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
-        super().__init__(client, hidden, "x+b" if "+" in mode else "xb", permissions=permissions)
+        super().__init__(client, hidden_beside(path), "x+b" if "+" in mode else "xb", permissions=permissions)
         if "a" in mode:
             self.discard()
             raise ValueError("an append cannot be part of a transaction")

@@ -470,3 +470,12 @@ def test_no_client_publishes_a_file_whose_writes_another_client_dropped(home, mo
 
 def test_closing_a_client_reports_writes_that_were_dropped_earlier(home, mounted):
     assert drop_a_write(home, mounted, "attempt(client.close)") == [errno.EIO]
+
+
+def test_scalars_ctypes_objects_and_arrays_of_times_are_buffers(client, home):
+    buffers = [numpy.array(1.0), ctypes.c_uint64(1), (ctypes.c_int32 * 2)(), numpy.zeros(1, "M8[s]")]
+    with client.open(f"{home}/file", "w+b") as file:
+        for buffer in buffers:
+            file.pwrite(data := os.urandom(8), 0)
+            assert (file.pread_into(buffer, 0), file.pwrite(buffer, 8)) == (8, 8)
+            assert file.pread(8, 8) == data

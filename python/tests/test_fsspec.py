@@ -145,6 +145,26 @@ def test_a_move_between_volumes_copies_the_tree_as_it_is(fs, home):
     assert fs.info(f"{moved}/b/f")["mode"] & 0o777 == 0o640
 
 
+def test_a_link_replaces_a_link_in_another_volume(fs, home):
+    fs.makedirs(there := f"/volume-1{home}")
+    fs.symlink("new", f"{home}/next")
+    fs.symlink("old", f"{there}/latest")
+    fs.mv(f"{home}/next", f"{there}/latest")
+    assert fs.client.listdir(home) == [] and fs.client.listdir(there) == ["latest"]
+    assert fs.client.readlink(f"{there}/latest") == "new"
+
+
+def test_a_file_is_not_copied_onto_itself_through_a_mount(fs, home, mounted):
+    fs.pipe(files := {f"{home}/model": b"weights", f"{home}/other": b"old"})
+    for remote, local in [(f"{home}/model", f"{mounted[0]}/model"), (f"{home}/", f"{mounted[0]}/")]:
+        pytest.raises(shutil.SameFileError, fs.get, remote, local, recursive=True)
+        pytest.raises(shutil.SameFileError, fs.put, local, remote, recursive=True)
+    assert fs.cat(f"{home}/*") == files
+    fs.get(f"{home}/model", f"{mounted[0]}/other")
+    fs.put(f"{mounted[0]}/other", f"{home}/model")
+    assert fs.cat(f"{home}/*") == dict.fromkeys(files, b"weights")
+
+
 def test_the_copy_of_a_private_file_is_never_open_to_others(fs, home, monkeypatch):
     fs.pipe(f"{home}/secret", b"secret")
     fs.chmod(f"{home}/secret", 0o600)
