@@ -134,6 +134,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: one text wrapper's error kept the others from being saved at exit](python-one-wrapper-kept-others-from-being-saved.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |
+| [Python: after Ctrl-C in `close`, a second `close` succeeded and synced nothing](python-second-close-synced-nothing.md) | lost data |
 | [In Python, a write after a signal replaced the write before it](python-signal-handler-overwrote-a-write.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |

@@ -138,6 +138,7 @@ class File(io.BufferedIOBase):
         self, client: Client, path: str, mode: str = "rb", *, sync: bool = False, permissions: int = 0o666
     ) -> None:
         self._handles: PerProcess[Handle] = PerProcess()
+        self._is_close_unfinished = False
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
@@ -196,12 +197,25 @@ class File(io.BufferedIOBase):
         return size
 
     def close(self) -> None:
-        """Makes every write durable, and reports any that failed."""
+        """Makes every write durable, and reports any that failed. After Ctrl-C it can be called again."""
         super().close()
-        if (handle := self._handles.take()) is not None:
-            # Only a proxy refuses, and one that has gone has closed its files.
-            with suppress(ConnectionRefusedError):
-                handle.close()
+        try:
+            if (handle := self._handles.take()) is not None:
+                self._is_close_unfinished = self.writable()
+                # Only a proxy refuses, and one that has gone has closed its files.
+                with suppress(ConnectionRefusedError):
+                    handle.close()
+            elif self._is_close_unfinished and not self._opener.is_inherited():
+                # The handle went with the interrupted call.
+                handle = self._client._session().reopen(self.name, self._inode)
+                try:
+                    handle.sync(self._known_loss, False)
+                finally:
+                    handle.close()
+        except OSError:
+            self._is_close_unfinished = False
+            raise
+        self._is_close_unfinished = False
 
     def read(self, size: int | None = -1) -> bytes:
         with self._handles.here().lock:

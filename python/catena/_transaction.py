@@ -40,11 +40,11 @@ class Compressed(io.BufferedIOBase):
             self._codec.close()
 
     def close(self) -> None:
-        if not self.closed:
-            try:
+        try:
+            if not self.closed:
                 self.finish()
-            finally:
-                self._file.close()
+        finally:
+            self._file.close()
 
     @property
     def closed(self) -> bool:
@@ -102,8 +102,10 @@ class Draft(File):
         self.wrappers = []
 
     def discard(self) -> None:
-        with suppress(OSError):
-            self.close()
+        # A `close` that Ctrl-C has interrupted need not be finished.
+        if not self.closed:
+            with suppress(OSError):
+                self.close()
         self.wrappers = []
         self._client.unlink(self.name)
 

@@ -2,6 +2,7 @@
 
 import errno
 import gc
+import gzip
 import io
 import os
 import random
@@ -302,3 +303,28 @@ def test_ctrl_c_ends_a_call_that_is_stalled_and_the_client_goes_on(lab, home, mo
     for process in processes.values():
         assert process.communicate("\n", timeout=120)[0] == "contents\n" and process.returncode == 0
     lab.run("wait")
+
+
+def test_a_close_after_an_interrupted_one_makes_the_writes_durable(home, mounted):
+    program = """
+        import contextlib, fsspec
+
+        class Interrupted:
+            def close(self):
+                raise KeyboardInterrupt
+
+        plain = client.open(f"{path}/plain", "wb")
+        packed = fsspec.filesystem("catena").open(f"{path}/packed", "wb", compression="gzip")
+        plain.write(b"tail")
+        packed.write(b"tail")
+        packed.finish()
+        for file, inner in [(plain, plain), (packed, packed._file)]:
+            inner._handles.here().value = Interrupted()
+            with contextlib.suppress(KeyboardInterrupt):
+                file.close()
+            file.close()
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    assert interpreter(program, home).wait(120) == -signal.SIGKILL
+    assert (mounted[0] / "plain").read_bytes() == b"tail"
+    assert gzip.decompress((mounted[0] / "packed").read_bytes()) == b"tail"
