@@ -20,7 +20,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A host that keeps failing holds up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
-| [fsspec's `mv` between volumes keeps only a file's bytes and mode](move-between-volumes-drops-attributes.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 
@@ -131,6 +130,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
+| [Python: a move between volumes dropped owners, times and extended attributes](python-move-dropped-attributes.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
 | [Python: one text wrapper's error kept the others from being saved at exit](python-one-wrapper-kept-others-from-being-saved.md) | lost data |
 | [Python: a rename did not save the writes of the process's other client](python-rename-ignored-another-clients-writes.md) | lost data |

@@ -301,10 +301,10 @@ class CatenaFileSystem(AbstractFileSystem):
             # As a rename does, it replaces only an empty directory.
             with suppress(FileNotFoundError):
                 self.client.rmdir(target)
-            self.client.mkdir(target, 0o700)
+            inode = self.client._session().mkdir(target, 0o700)
             for name in self.client.listdir(source):
                 copied += self._copy_tree(posixpath.join(source, name), posixpath.join(target, name))
-            self.client.chmod(target, status.st_mode)
+            self.client._session().copy_attributes(target, inode, status)
         else:
             status = self._replace_with_copy(source, target)
         return [*copied, (source, status)]
@@ -325,12 +325,8 @@ class CatenaFileSystem(AbstractFileSystem):
             status, draft = original.stat(), Draft(self.client, target, "wb", permissions=0o600)
             try:
                 _copy(original, draft)
-                # The copy belongs to whoever moves it, whose rights the owner must not gain.
-                mode, made = status.st_mode, draft.stat()
-                if (made.st_uid, made.st_gid) != (status.st_uid, status.st_gid):
-                    mode &= ~(stat.S_ISUID | stat.S_ISGID)
-                self.client.chmod(draft.name, mode)
                 draft.close()
+                self.client._session().copy_attributes(target, draft._inode, status)
                 draft.commit()
             except BaseException:
                 with suppress(OSError):

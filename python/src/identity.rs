@@ -61,6 +61,11 @@ impl Identity {
         }
     }
 
+    /// Whether the caller may give a file to another user, and still rename it in any directory.
+    pub fn may_give_away(&self) -> bool {
+        self.has(CapabilitySet::CHOWN | CapabilitySet::FOWNER)
+    }
+
     pub fn check_may_remove(&self, directory: &Attributes, victim: &Attributes) -> Result<()> {
         self.check(directory, WRITE | SEARCH)?;
         if directory.permissions & STICKY == 0 || directory.uid == self.uid {

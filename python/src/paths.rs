@@ -5,13 +5,14 @@
 
 use catena_client::{
     AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Kind, NewTime, OpenOptions, ROOT,
-    RenameMode, Requester, Result, Schedule, SnapshotInfo,
+    RenameMode, Requester, Result, Schedule, SnapshotInfo, XattrMode,
 };
 use catena_wire::meta::Copied;
 use rustix::io::Errno;
 
 use crate::backend::Backend;
 use crate::identity::{Identity, READ, SEARCH, WRITE};
+use crate::status::{Original, from_epoch_ns};
 
 /// As in Linux.
 const MAX_LINKS: usize = 40;
@@ -120,10 +121,10 @@ impl<'a> Paths<'a> {
         }
     }
 
-    pub fn mkdir(&self, path: &[u8], permissions: u16) -> Result<()> {
+    pub fn mkdir(&self, path: &[u8], permissions: u16) -> Result<InodeId> {
         let entry = self.walk(path, false)?;
         let creator = self.creator(&entry, permissions & 0o1777)?;
-        self.backend.client()?.mkdir(entry.directory.inode, &entry.name, creator).map(drop)
+        self.backend.client()?.mkdir(entry.directory.inode, &entry.name, creator).map(|made| made.inode)
     }
 
     pub fn symlink(&self, target: &[u8], path: &[u8]) -> Result<()> {
@@ -320,6 +321,36 @@ pub fn clear_privileges(client: &Client, inode: InodeId) -> Result<()> {
         client.clear_set_id_bits(inode)?;
     }
     Ok(())
+}
+
+/// Ends the copy that a move between volumes makes. It takes an inode, because whoever may write in the copy's
+/// directory could put another file under its name, and so become that file's owner.
+pub fn copy_attributes(client: &Client, original: &Original, copy: InodeId) -> Result<()> {
+    let (identity, made, source) = (Identity::current()?, client.getattr(copy)?, InodeId(original.st_ino));
+    let uid = if identity.may_give_away() { original.st_uid } else { made.uid };
+    let gid = identity.check_may_give_group(&made, original.st_gid).map_or(made.gid, |()| original.st_gid);
+    for name in client.listxattr(source)? {
+        // As in a restore from a snapshot, the others stay only with the owner.
+        if uid == original.st_uid || name.starts_with(b"user.") {
+            match client.getxattr(source, &name) {
+                Err(error) if error.errno() == libc::ENODATA => {}
+                value => client.setxattr(copy, &name, &value?, XattrMode::Any)?,
+            }
+        }
+    }
+    // As with `chown`, a file that changes hands loses its set-ID bits.
+    let changes_hands = made.kind == Kind::File && (made.uid, made.gid) != (original.st_uid, original.st_gid);
+    let permissions = original.st_mode & if changes_hands { 0o1777 } else { 0o7777 };
+    let changes = AttributeChanges {
+        permissions: Some(identity.grantable(permissions as u16, gid)),
+        uid: Some(uid),
+        gid: Some(gid),
+        accessed: Some(NewTime::At(from_epoch_ns(original.st_atime_ns))),
+        modified: Some(NewTime::At(from_epoch_ns(original.st_mtime_ns))),
+        if_owned_by: Some(made.owners()),
+        ..Default::default()
+    };
+    client.setattr(copy, None, changes).map(drop)
 }
 
 fn names_backwards(path: &[u8]) -> impl Iterator<Item = Vec<u8>> {

@@ -18,9 +18,9 @@ use crate::backend::Backend;
 use crate::batch::in_parallel;
 use crate::call::{call, detached, os_error};
 use crate::handle::Handle;
-use crate::paths::{Opening, Paths};
+use crate::paths::{Opening, Paths, copy_attributes};
 use crate::process::LocalClient;
-use crate::status::{self, Status};
+use crate::status::{self, Original, Status};
 
 /// Each `stat` of a name that is not cached is a round trip, and little else.
 const STAT_THREADS: usize = 16;
@@ -148,8 +148,20 @@ impl Session {
         Ok(entries.into_iter().filter_map(named).collect())
     }
 
-    fn mkdir(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
-        self.by_path(python, &path, |paths, path| paths.mkdir(path, mode))
+    /// Returns the new inode.
+    fn mkdir(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<u64> {
+        self.by_path(python, &path, |paths, path| paths.mkdir(path, mode)).map(|inode| inode.0)
+    }
+
+    /// For a copy that the caller has just made. `path` is only for the error.
+    fn copy_attributes(
+        &self,
+        python: Python<'_>,
+        path: OsString,
+        inode: u64,
+        original: Original,
+    ) -> PyResult<()> {
+        call(python, &path, || copy_attributes(self.0.client()?, &original, InodeId(inode)))
     }
 
     /// With `copied`, a `stat_result`, it gives `EBUSY` if the name leads to anything else by now.

@@ -1,6 +1,6 @@
 //! Attributes as an `os.stat_result`.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use catena_client::{Attributes, InodeId};
 use catena_types::CHUNK_BYTES;
@@ -38,6 +38,17 @@ impl<'py> IntoPyObject<'py> for Status {
     }
 }
 
+/// What a move between volumes carries over from a `stat_result`.
+#[derive(FromPyObject)]
+pub struct Original {
+    pub st_ino: u64,
+    pub st_mode: u32,
+    pub st_uid: u32,
+    pub st_gid: u32,
+    pub st_atime_ns: i128,
+    pub st_mtime_ns: i128,
+}
+
 /// What meta compares with a `stat_result`, before it removes the source of a move.
 pub fn as_copied(status: &Bound<'_, PyAny>) -> PyResult<Copied> {
     let (mode, time_ns): (u32, i128) =
@@ -52,6 +63,12 @@ pub fn as_copied(status: &Bound<'_, PyAny>) -> PyResult<Copied> {
         permissions: (mode & 0o7777) as u16,
         contents: (mode & libc::S_IFMT != libc::S_IFDIR).then_some(contents),
     })
+}
+
+pub fn from_epoch_ns(time_ns: i128) -> SystemTime {
+    let (seconds, nanoseconds) = (time_ns.abs() / NANOSECONDS, time_ns.abs() % NANOSECONDS);
+    let distance = Duration::new(seconds as u64, nanoseconds as u32);
+    if time_ns < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
 }
 
 fn since_epoch_ns(time: SystemTime) -> i128 {

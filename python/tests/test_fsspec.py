@@ -439,13 +439,14 @@ def test_a_move_between_volumes_outlasts_a_transaction_that_fails(fs, home):
 
 def test_a_move_between_volumes_removes_only_what_it_has_copied(fs, home, mounted, monkeypatch):
     fs.pipe(f"{home}/a/first", b"1")
-    real_chmod = fs.client.chmod
+    real_copy = fs._replace_with_copy
 
-    def chmod_and_add_a_file(path, mode):
-        real_chmod(path, mode)
+    def copy_and_add_a_file(source, target):
+        status = real_copy(source, target)
         (mounted[0] / "a/second").write_bytes(b"2")
+        return status
 
-    monkeypatch.setattr(fs.client, "chmod", chmod_and_add_a_file)
+    monkeypatch.setattr(fs, "_replace_with_copy", copy_and_add_a_file)
     with suppress(OSError):
         fs.mv(f"{home}/a", f"/volume-1{home}")
     assert fs.cat(f"/volume-1{home}/first") == b"1" and fs.cat(f"{home}/a/second") == b"2"
@@ -526,6 +527,39 @@ def test_a_move_between_volumes_gives_nobody_new_rights(fs, home, mounted, monke
     monkeypatch.setattr(fs.client, "rename", rename_and_look)
     fs.mv(f"{home}/private", moved)
     assert modes == [0o700] and fs.info(f"{moved}/program")["mode"] & 0o7777 == 0o755
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user takes root")
+@pytest.mark.parametrize(
+    "user, groups, owners",
+    [(0, [], (5, 6)), (5, [6], (5, 6)), (1000, [6], (1000, 6)), (1000, [], (1000, 1000))],
+)
+def test_a_move_between_volumes_keeps_what_attributes_it_may(lab, fs, home, mounted, user, groups, owners):
+    def move():
+        # This also connects, while the child may still read the credentials.
+        fs.mkdir(there := f"/volume-1{home}")
+        for directory in (home, there):
+            fs.chmod(directory, 0o777)
+        os.setgroups(groups)
+        os.setegid(user)
+        os.seteuid(user)
+        fs.mv(f"{home}/d", there)
+
+    fs.pipe(f"{home}/d/f", b"f")
+    modes, times = {"d": 0o777, "d/f": 0o444}, (-1_500_000_001, 1_000_000_000_123_456_789)
+    for name, mode in modes.items():
+        os.setxattr(path := mounted[0] / name, "user.step", b"7")
+        os.setxattr(path, "trusted.label", b"")
+        os.chown(path, 5, 6)
+        os.chmod(path, mode)
+        os.utime(path, ns=times)
+    Child(move).result()
+    for name, mode in modes.items():
+        status = os.stat(path := lab.mounts[1] / f"volume-1{home}" / name)
+        assert (status.st_uid, status.st_gid, status.st_mode & 0o7777) == (*owners, mode)
+        assert (status.st_atime_ns, status.st_mtime_ns) == times
+        assert os.getxattr(path, "user.step") == b"7"
+        assert ("trusted.label" in os.listxattr(path)) == (owners[0] == 5)
 
 
 def test_a_file_system_takes_every_setting_of_a_client(lab):

@@ -401,7 +401,6 @@ def test_a_zero_range_that_the_quota_refuses_leaves_the_size_alone(lab):
     expect(outcome == 0 or found == size, f"the call gave EDQUOT, and the file has grown to {found} bytes")
 
 
-@known_issue("move-between-volumes-drops-attributes")
 def test_a_move_between_volumes_keeps_the_owner_the_time_and_the_extended_attributes(lab):
     lab.up("--volumes", 2)
     source, target = lab.path(0, "file"), lab.path(1, "volume-1/file")
