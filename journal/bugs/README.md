@@ -302,6 +302,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A punch with another file's handle made the mount panic](punch-with-another-files-handle-panicked.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |
+| [Python: `put` never returned if its source became shorter](python-put-of-a-shrinking-file-hung.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
 | [Python: a read into the file's own mapping never ended](read-into-the-files-own-mapping-never-ended.md) | hang or crash |
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |

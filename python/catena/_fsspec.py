@@ -365,7 +365,19 @@ class CatenaFileSystem(AbstractFileSystem):
         """fsspec only looks whether the name is free, and would overwrite a file that appears after that."""
         if mode != "create":
             self._refuse_same_file(rpath, lpath)
-        super().put_file(lpath, rpath, callback, mode, exclusive=mode == "create", **extra)
+        elif self.exists(rpath):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), rpath)
+        if os.path.isdir(lpath):
+            return self.makedirs(rpath, exist_ok=True)
+        with open(lpath, "rb") as source:
+            callback.set_size(size := source.seek(0, os.SEEK_END))
+            source.seek(0)
+            self.makedirs(self._parent(rpath), exist_ok=True)
+            with self.open(rpath, "wb", exclusive=mode == "create", **extra) as target:
+                # fsspec's loop never ends if the source has become shorter.
+                while source.tell() < size and (data := source.read(self.blocksize)):
+                    target.write(data)
+                    callback.relative_update(len(data))
 
     def get_file(self, rpath: Any, lpath: Any = None, *arguments: Any, **options: Any) -> None:
         self._refuse_same_file(rpath, lpath)

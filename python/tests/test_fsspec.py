@@ -562,6 +562,19 @@ def test_a_move_between_volumes_keeps_what_attributes_it_may(lab, fs, home, moun
         assert ("trusted.label" in os.listxattr(path)) == (owners[0] == 5)
 
 
+def test_put_ends_with_a_source_that_has_become_shorter(fs, home, tmp_path):
+    class Shortening(fsspec.Callback):
+        def set_size(self, size):
+            os.truncate(tmp_path / "f", 4)
+
+        def relative_update(self, length):
+            assert length, "it goes on reading past the end"
+
+    (tmp_path / "f").write_bytes(b"keptgone")
+    fs.put_file(tmp_path / "f", f"{home}/f", Shortening())
+    assert fs.cat(f"{home}/f") == b"kept"
+
+
 def test_a_file_system_takes_every_setting_of_a_client(lab):
     settings = {"encrypt_bulk": True, "write_behind_mib": 33, "read_ahead_mib": 2, "cache_mib": 3}
     settings |= {"wait_seconds": 4, "read_proxy": False}
