@@ -15,6 +15,7 @@ import gc
 import io
 import os
 import sys
+from builtins import isinstance, memoryview  # noqa: UP029
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import index
