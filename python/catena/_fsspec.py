@@ -240,7 +240,8 @@ class CatenaFileSystem(AbstractFileSystem):
             # One link to a directory replaces another, which is how a name like `latest` is switched.
             is_switch = self.islink(path2) and self.islink(path1) and not self.isfile(path1)
             # A slash after both names says only that the source is a directory.
-            is_marked = str(path2).endswith("/") and not (str(path1).endswith("/") and self.isdir(path1))
+            is_directory = str(path1).endswith("/") and self._kind(path1, follow=False) == stat.S_IFDIR
+            is_marked = str(path2).endswith("/") and not is_directory
             is_into = is_marked or self.isdir(path2) and not is_switch
             moves = [(path1, _inside(path2, path1) if is_into else path2)]
         moves = [(plain(source), plain(target)) for source, target in moves]

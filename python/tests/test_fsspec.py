@@ -111,6 +111,13 @@ def test_a_directory_is_renamed_if_both_names_end_with_a_slash(fs, home):
     assert fs.find(home) == [f"{home}/step/model"]
 
 
+def test_a_link_does_not_replace_a_file_whose_name_is_given_with_a_slash(fs, home):
+    fs.pipe({f"{home}/step/model": b"", f"{home}/best": b"weights"})
+    fs.symlink("step", f"{home}/latest")
+    pytest.raises(OSError, fs.mv, f"{home}/latest/", f"{home}/best/")
+    assert fs.cat(f"{home}/best") == b"weights"
+
+
 def test_a_move_to_a_link_to_a_directory_goes_into_that_directory(fs, home):
     fs.pipe({f"{home}/{name}": b"" for name in ("a", "b", "old/kept", "new/kept")})
     for link, target in {"latest": "old", "next": "new", "c": f"{home}/new/kept"}.items():
