@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 
 from harness import CHUNK, MIB, PAGE, eventually, expect, in_thread, wait_until, write_file
@@ -87,9 +88,12 @@ def test_an_interrupted_write_succeeds_although_258_others_overtake_its_retry(la
     lab.signal(signal.SIGSTOP, head)
     write = in_thread(os.pwrite, ours, b"y", PAGE).settle(0.05)
     lab.signal(signal.SIGSTOP, "mount-0")
+    # Host 0 must return within its lease, however long a busy machine takes over the next steps.
+    timer = threading.Timer(7, lab.signal, (signal.SIGCONT, "mount-0"))
+    timer.start()
     lab.kill(head)
     overtaking = [in_thread(file.pwrite, b"x", slot) for slot, file in enumerate(others)]
-    eventually(lambda: all(call.has_ended() for call in overtaking), 6)  # Within the lease of host 0.
+    eventually(lambda: all(call.has_ended() for call in overtaking), 6)
     lab.signal(signal.SIGCONT, "mount-0")
     failures = [call.outcome(0) for call in [write, *overtaking] if call.outcome() != 1]
     expect(not failures, f"{len(failures)} writes give {failures[:1]}")
