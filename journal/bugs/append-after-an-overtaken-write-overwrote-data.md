@@ -17,6 +17,9 @@ passed it.
 One case is left. The kernel numbers a request when it leaves the background queue, so a write that waits there while a truncate starts looks
 newer than the truncate. A write waits there only if the mount's 1,536 places (256 if the previous release mounted) fill up just as the kernel admits it.
 
+**A fix for that case was built, and rejected.** Before it answered a truncate, the mount received all that the kernel had queued. If the queue might have been full, or the serving process was new, it kept both sizes possible.
+That passed the test. But a tester found that a hidden caller's plain overwrites then gave `EINTR` on a busy or upgraded mount, in a file that no other host used, and C's stdio drops such a write. That is far more common than the bug.
+
 **Cost.** After another host has shortened a file, more of this host's overwrites are inspected, or refused once if the caller is hidden.
 
 **Test.** `test_an_append_goes_to_the_end_after_a_truncate_has_overtaken_a_write_in_a_full_queue` is expected to fail.

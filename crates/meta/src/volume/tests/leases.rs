@@ -224,6 +224,7 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
 fn the_writer_of_a_slice_keeps_its_shared_lease_for_a_while_beside_an_idle_writer() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
+    rig.info(B, acquire(inode, Want::Name));
     rig.call(B, Operation::SetWriter { inode, is_writer: true, report: 1 }).unwrap();
     rig.pass(5 * SECOND);
     assert!(matches!(mode(&rig.info(A, acquire(inode, Want::WriteSlice))), LeaseMode::SharedWrite(_)));
