@@ -226,6 +226,7 @@ fn the_writer_of_a_slice_keeps_its_shared_lease_for_a_while_beside_an_idle_write
     let inode = rig.make_written("file", 10);
     rig.info(B, acquire(inode, Want::Name));
     rig.call(B, Operation::SetWriter { inode, is_writer: true, report: 1 }).unwrap();
+    rig.info(A, acquire(inode, Want::WriteSlice));
     rig.pass(5 * SECOND);
     assert!(matches!(mode(&rig.info(A, acquire(inode, Want::WriteSlice))), LeaseMode::SharedWrite(_)));
     rig.pass(SECOND);
