@@ -15,7 +15,7 @@ import gc
 import io
 import os
 import sys
-from builtins import isinstance, memoryview  # noqa: UP029
+from builtins import hasattr, isinstance, memoryview  # noqa: UP029
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import index
@@ -67,9 +67,11 @@ _FLAGS = {
 def as_buffer(memory: Memory) -> Any:
     """Tensors and arrays of times lack the buffer protocol, so numpy gives a view. Nothing is copied."""
     torch, numpy = modules.get("torch"), modules.get("numpy")
+    # Another thread may still be importing either of them.
+    numpy = numpy if hasattr(numpy, "ndarray") else None
     if numpy is not None and isinstance(memory, numpy.ndarray) and memory.dtype.kind in "mM":
         memory = memory.view(numpy.int64)
-    if torch is None or not isinstance(memory, torch.Tensor):
+    if torch is None or not hasattr(torch, "Tensor") or not isinstance(memory, torch.Tensor):
         # The native code needs a shape and strides, which scalars and ctypes objects leave out.
         view = memoryview(cast(Any, memory))
         return view if view.ndim else view.cast("B")

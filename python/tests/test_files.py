@@ -9,7 +9,9 @@ import os
 import random
 import re
 import signal
+import sys
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
@@ -295,6 +297,13 @@ def test_a_read_fails_if_a_signal_handler_has_moved_its_position(client, home, m
             with pytest.raises(RuntimeError, match="reentrant"):
                 read()
             assert file.tell() == 6
+
+
+@pytest.mark.parametrize("name", ["numpy", "torch"])
+def test_a_file_can_be_written_while_another_thread_imports_a_library(client, home, monkeypatch, name):
+    with client.open(f"{home}/f", "wb") as file, monkeypatch.context() as patch:
+        patch.setitem(sys.modules, name, types.ModuleType(name))
+        assert file.write(b"line") == 4
 
 
 def test_the_examples_in_the_guide_run(lab):
