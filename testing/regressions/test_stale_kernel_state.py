@@ -1033,6 +1033,7 @@ def test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied(l
     expect(outcome == 6, f"the write gives {outcome!r}")
 
 
+@known_issue("sendfile-into-a-file-was-refused")
 def test_sendfile_can_write_a_slice_after_another_host_has_written_the_next(lab):
     lab.up()
     here, there = lab.paths("file")

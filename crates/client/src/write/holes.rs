@@ -72,7 +72,7 @@ impl Client {
                 let has_grown = !mode.contains(KEEP_SIZE);
                 let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
                 self.core
-                    .zero_range(file, range, is_punch, has_grown, keeper)
+                    .zero_range(file, range, is_punch, keeper)
                     .map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
@@ -147,33 +147,23 @@ impl Core {
 
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch
     /// those that it covers wholly give back their quota too.
-    ///
-    /// If the file `has_grown`, the call was granted its quota before that, and it is too late to refuse it. A recall may
-    /// have ended the grant since, so the copies of frozen chunks can take the volume over its quota.
     fn zero_range(
         self: &Arc<Self>,
         file: &OpenFile,
         range: Range<u64>,
         is_punch: bool,
-        has_grown: bool,
         mut keeper: Option<&mut LeaseKeeper>,
     ) -> Result<()> {
         let inode = &file.inode;
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
-        let mut is_over_quota = false;
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
-            if !is_over_quota
-                && let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size)
-            {
-                match quota::ask(inode, &mut state, missing) {
-                    Err(error) if has_grown && error.is(meta::Error::ByteQuota) => is_over_quota = true,
-                    outcome => outcome?,
-                }
+            if let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size) {
+                quota::ask(inode, &mut state, missing)?;
             } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
                 inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;
             } else {

@@ -6,8 +6,7 @@
 //!
 //! Invariants:
 //! - Stored bytes and granted bytes together stay within the quota. Only an earlier leader's grants, grants
-//!   from before the quota was set, writes in flight to shared files, and a `ZERO_RANGE` whose grant was recalled
-//!   halfway can take a volume over it.
+//!   from before the quota was set, and writes in flight to shared files can take a volume over it.
 //! - A call that frees space is never refused for lack of space. Truncating into a frozen chunk takes space, if a
 //!   snapshot or another file keeps that chunk.
 //! - No commit raises [`Volume::max_chunk_bytes`] once it is set, since a hostile client can commit whatever it likes.

@@ -140,15 +140,6 @@ impl Received<'_> {
         {
             return found;
         }
-        // These calls cannot append. But a thread may make a ring's write on its way out of any call.
-        if call == SystemCall::Splice
-            && caller_waits
-            && !self.has_o_append()
-            && !caller::is_io_uring_worker(self.header.pid)
-            && !memory.may_have_asynchronous_writes()
-        {
-            return Some(WriteKind::Offset);
-        }
         let (thread, queue) = (self.header.pid, self.queue(&memory, call, caller_waits));
         let is_unseen_append = || {
             if caller::is_io_uring_worker(thread) {
