@@ -28,6 +28,7 @@ Those calls then also wait for another host's writes to be published.
 - if the meta leader is of the last release, the file is contended, and this client [may not write](chmod-zeroed-a-later-write-during-an-upgrade.md);
 - perhaps after a `chmod` on a very busy host, [although four causes of that are fixed](slow-stat-or-chmod-zeroed-a-later-write.md). See below;
 - if the file's first page is read only after the answer;
+- if a `stat` needs over 0.25 s, and this host's truncate [goes ahead of it](truncate-waited-for-a-slow-page-read.md);
 - if this host stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 
 **What we tried.** For the first gap, a truncate that could keep no lease answered with its size rounded up to a page, so that the kernel zeroes nothing. It first raised the kernel's size past that,

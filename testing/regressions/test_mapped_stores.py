@@ -1162,3 +1162,27 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores)
     jobs += [(1, truncate), (1, store), (1, store)] * has_stores
     found = max(job.result(90) for job in [in_process(longest, *job) for job in jobs])
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
+
+
+def test_a_truncate_that_goes_ahead_of_a_stat_does_not_wait_for_the_recall_that_the_stat_holds_up(lab):
+    lab.up()
+
+    def is_quick(name):
+        write_file(lab.path(1, name), b"a" * MIB)
+        reader, theirs = os.open(lab.path(0, name), os.O_RDONLY), opened(lab.path(1, name))
+        first, last = (Mapping(reader, PAGE, page * PAGE, writable=False) for page in (0, 100))
+        first.load(0, 1)
+        os.ftruncate(theirs, 100 * PAGE + 9)
+        # The `stat` waits for the read of the last page, and both truncates wait for the `stat`.
+        lab.each("pause", *lab.servers())
+        calls = [in_thread(last.load, 0, 1).settle(0.2), in_thread(os.fstat, reader).settle(0.2)]
+        began = time.monotonic()
+        calls.append(in_thread(os.ftruncate, theirs, 110 * PAGE + 9).settle(0.2))
+        calls.append(in_thread(os.truncate, lab.path(0, name), 120 * PAGE + 9).settle())
+        lab.each("resume", *lab.servers())
+        for call in calls:
+            call.result()
+        return time.monotonic() - began < 5
+
+    # A busy machine may delay any one attempt.
+    expect(any(is_quick(f"file-{it}") for it in range(8)), "a recall always waited for its whole 5 s")

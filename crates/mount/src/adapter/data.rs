@@ -190,8 +190,8 @@ impl Adapter {
                 // that corrects it, and keep pages of zeros.
                 if request.offset < size {
                     // `getattr` may ask meta, and so wait for a recall that waits for this read.
-                    self.files
-                        .prepare_for_pages(node, size, || self.client.published_attributes(inode).errno())?;
+                    let fetch = || self.client.published_attributes(inode).errno();
+                    self.files.prepare_for_pages(node, size, || lease.held_up(), fetch)?;
                 }
                 self.note_mapped(node);
                 read(ReadKind::PageCache)

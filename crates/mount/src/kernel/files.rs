@@ -547,10 +547,13 @@ impl Files {
 
     /// Call before the kernel is given pages of a file of `size` bytes. The kernel crops write-backs at its own size,
     /// and takes a page past that size for the end of the file.
-    pub fn prepare_for_pages(
+    ///
+    /// The result of `held_up` is kept while this waits for a forced update.
+    pub fn prepare_for_pages<T>(
         &self,
         node: u64,
         size: u64,
+        held_up: impl FnOnce() -> T,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<()> {
         if self.may_be_shorter_than(node, size) {
@@ -561,7 +564,10 @@ impl Files {
                     self.device.drop_attributes(node);
                 }
             });
-            self.raise_to_true_size(node, self.after_forced_update(node, Duration::MAX), None, fetch, drop)?;
+            let held_up = held_up();
+            let before = self.after_forced_update(node, Duration::MAX);
+            drop(held_up);
+            self.raise_to_true_size(node, before, None, fetch, drop)?;
         }
         Ok(())
     }
