@@ -128,7 +128,7 @@ impl Engine {
     pub fn fail_on_error<T>(&self, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
         result.map_err(|error| {
             let first = self.failure.get_or_init(|| {
-                let error = self.index.write_failure().unwrap_or_else(|| error.into());
+                let error = self.index.failure().unwrap_or_else(|| error.into());
                 tracing::error!(drive = %self.directory.path().display(), "{error}");
                 error
             });

@@ -12,6 +12,7 @@ use catena_types::checksum;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
+use crate::Error;
 use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::sector::{self, SECTOR_BYTES};
 use crate::disk::{DiskFile, unless_full};
@@ -26,8 +27,9 @@ const SHARE_BYTES: u64 = PAGE_BYTES.div_ceil(PAGE_SECTORS);
 #[derive(Debug)]
 pub struct ChecksummedFile {
     file: DiskFile,
-    /// redb ignores a write that fails while it trims its cache. Remembering it fails the commit.
-    failure: Arc<OnceLock<String>>,
+    /// The first read or write that failed. redb can ignore one, and then tells later calls only that something failed.
+    /// Remembering a write also fails the commit.
+    failure: Arc<OnceLock<Error>>,
     /// The length that the tree has asked for, in stored bytes. The file may be longer.
     length: Arc<AtomicU64>,
     known: Arc<KnownPages>,
@@ -79,7 +81,7 @@ impl KnownPages {
 impl ChecksummedFile {
     pub fn new(
         file: DiskFile,
-        failure: Arc<OnceLock<String>>,
+        failure: Arc<OnceLock<Error>>,
         length: Arc<AtomicU64>,
         known: Arc<KnownPages>,
     ) -> Self {
@@ -91,11 +93,36 @@ impl ChecksummedFile {
         Self { corrects_bits: true, ..self }
     }
 
+    fn read_pages(&self, start: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let (mut offset, mut out) = (start, &mut *bytes);
+        let Some(last_byte) = (out.len() as u64).checked_sub(1) else { return Ok(()) };
+        let first = sector_of(offset);
+        let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
+        self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
+        for (number, sector) in (first..).zip(sectors.as_chunks_mut().0) {
+            if self.corrects_bits {
+                sector::correct(number, sector);
+            }
+            if *sector == [0; SECTOR_BYTES] {
+                let message = format!("the disk has lost sector {number} of the index");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
+            let skip = offset % PAGE_BYTES % SHARE_BYTES;
+            let length = (SHARE_BYTES - skip).min(PAGE_BYTES - offset % PAGE_BYTES).min(out.len() as u64);
+            let piece;
+            (piece, out) = out.split_at_mut(length as usize);
+            piece.copy_from_slice(&sector::decode("index", number, sector)?[skip as usize..][..piece.len()]);
+            offset += length;
+        }
+        self.known.check_is_current(start, bytes)
+    }
+
     fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
         if let Some(failure) = self.failure.get() {
-            return Err(io::Error::other(failure.clone()).into());
+            return Err(io::Error::other(failure.to_string()).into());
         }
-        Ok(mutation(&self.file).inspect_err(|error| drop(self.failure.set(error.to_string())))?)
+        Ok(mutation(&self.file)
+            .inspect_err(|error| drop(self.failure.set(Error::Failed(error.to_string()))))?)
     }
 }
 
@@ -132,27 +159,10 @@ impl StorageBackend for ChecksummedFile {
     }
 
     fn read(&self, start: u64, bytes: &mut [u8]) -> Result<(), BackendError> {
-        let (mut offset, mut out) = (start, &mut *bytes);
-        let Some(last_byte) = (out.len() as u64).checked_sub(1) else { return Ok(()) };
-        let first = sector_of(offset);
-        let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
-        self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
-        for (number, sector) in (first..).zip(sectors.as_chunks_mut().0) {
-            if self.corrects_bits {
-                sector::correct(number, sector);
-            }
-            if *sector == [0; SECTOR_BYTES] {
-                let message = format!("the disk has lost sector {number} of the index");
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message).into());
-            }
-            let skip = offset % PAGE_BYTES % SHARE_BYTES;
-            let length = (SHARE_BYTES - skip).min(PAGE_BYTES - offset % PAGE_BYTES).min(out.len() as u64);
-            let piece;
-            (piece, out) = out.split_at_mut(length as usize);
-            piece.copy_from_slice(&sector::decode("index", number, sector)?[skip as usize..][..piece.len()]);
-            offset += length;
-        }
-        Ok(self.known.check_is_current(start, bytes)?)
+        let remember = |error: &io::Error| {
+            _ = self.failure.set(io::Error::new(error.kind(), error.to_string()).into());
+        };
+        Ok(self.read_pages(start, bytes).inspect_err(remember)?)
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {

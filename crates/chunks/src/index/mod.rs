@@ -68,7 +68,7 @@ pub struct Index {
     tree: Database,
     file: DiskFile,
     length: Arc<AtomicU64>,
-    write_failure: Arc<OnceLock<String>>,
+    failure: Arc<OnceLock<Error>>,
     pub known_pages: Arc<KnownPages>,
 }
 
@@ -132,15 +132,11 @@ impl Index {
     }
 
     fn attach(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
-        let (write_failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
-        let storage = ChecksummedFile::new(
-            file.clone(),
-            Arc::clone(&write_failure),
-            length.clone(),
-            known_pages.clone(),
-        );
+        let (failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
+        let storage =
+            ChecksummedFile::new(file.clone(), Arc::clone(&failure), length.clone(), known_pages.clone());
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
-        Ok(Self { tree, file, length, write_failure, known_pages })
+        Ok(Self { tree, file, length, failure, known_pages })
     }
 
     /// What the index takes in the file system. The file is sparse, so its length says little.
@@ -153,9 +149,9 @@ impl Index {
         self.length.load(Relaxed)
     }
 
-    /// The write or sync that failed, if one has. The tree tells other threads only that something did.
-    pub fn write_failure(&self) -> Option<Error> {
-        self.write_failure.get().cloned().map(Error::Failed)
+    /// The read, write or sync that failed first, if one has. The tree tells later calls only that something did.
+    pub fn failure(&self) -> Option<Error> {
+        self.failure.get().cloned()
     }
 
     pub fn summary(&self) -> Result<Summary> {

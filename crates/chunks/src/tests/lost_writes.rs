@@ -247,6 +247,19 @@ fn a_lost_page_of_the_index_that_shows_while_the_drive_is_open_is_harmless_or_da
     }
 }
 
+/// The tree tells only the first call why it has failed, and that call's thread may be slow to say so.
+#[test]
+fn a_corrupt_index_is_damage_also_to_a_call_that_meets_it_second() {
+    let directory = scratch();
+    let drive = drive_with_many_chunks(Arc::new(RealDisk), directory.path());
+    let file = File::options().write(true).open(directory.path().join("index")).unwrap();
+    let pages = vec![1; file.metadata().unwrap().len() as usize - INDEX_PAGE_BYTES];
+    file.write_all_at(&pages, INDEX_PAGE_BYTES as u64).unwrap();
+    assert!(drive.engine.index.list(CHAIN, None, 1).is_err());
+    let found = drive.list(CHAIN, None, 1);
+    assert!(matches!(found, Err(Error::Damaged(_))), "{found:?}");
+}
+
 /// The scrubber may yet repair a corrupt sector, but a sector of zeros may be one of many lost writes.
 #[test]
 fn verifying_the_index_tells_a_corrupt_sector_from_a_lost_one() {
