@@ -1,7 +1,7 @@
 # What the bug fixes cost the main job
 
 **Summary.** [The bug fixes](bugs/README.md) added calls to meta, waits for the kernel's pages, and checks on the drives. We ran the training job before and after
-them. In the last comparison it lost about 9% of its throughput, and took about 7% more processor time for each byte. Its checkpoint lost about a quarter, probably because [writes are copied again](bugs/abandoned-write-stored-another-files-bytes.md). That job does not show the dearer fixes,
+them. In the last comparison it lost about a fifth of its throughput, and took about a fifth more processor time for each byte. Its checkpoint lost about 30%. The likely causes are that [writes are copied again](bugs/abandoned-write-stored-another-files-bytes.md), and that [drives hash every block](bugs/lost-write-hides-behind-the-same-checksum.md). That job does not show the dearer fixes,
 which affect [hosts that share a changing file](../docs/limits.md#what-consistency-costs). Each bug's entry gives its own cost.
 
 The command was `testing/measure/from-drives train`, on one otherwise idle 32-core AMD EPYC VM. That VM was slower than the one in [Results](../docs/results.md), so compare only within this table.
@@ -37,7 +37,7 @@ The next comparison was with `874a5aab`. The VM was short of processor time duri
 | One `read` for each sample, alone, GiB/s | 9.69, 10.22, 9.02 | 9.52, 9.70, 10.51 |
 | CPU seconds for each GiB | 3.78, 3.09, 3.06 | 3.52, 3.07, 3.13 |
 
-The last comparison was with `d796290e`, which copies each write into its socket. Three small changes, to modes, expired sessions and a chunk's history, came after it. The summary leaves out the first run of each, which was slow again.
+`d796290e` copies each write into its socket. Without the first run of each, which was slow again, the job lost about 9% and its checkpoint a quarter.
 
 | From the drives, in the order of the runs | `ad02260` | `d796290e` |
 |---|---|---|
@@ -51,3 +51,16 @@ The last comparison was with `d796290e`, which copies each write into its socket
 
 A comparison with `6cd0b516` just before it says little, because the VM's host withheld much of its processor time, and most from `ad02260`. Training reached 2.81, 2.30 and 2.96 GiB/s before the fixes and 4.62, 4.34 and 6.43 after,
 and the checkpoint 1.16, 2.53 and 2.34 against 1.67, 2.25 and 2.17.
+
+The last comparison was with `8560dfb4`, whose drives also hash every block. A few small changes came after it. The VM was short of processor time in every run, so the figures are rough. The summary leaves out the first run of each.
+
+| From the drives, in the order of the runs | `ad02260` | `8560dfb4` |
+|---|---|---|
+| Training throughput, GiB/s | 3.40, 5.05, 5.05 | 4.44, 3.50, 4.50 |
+| Read latency, p99.9, ms | 300, 287, 306 | 319, 352, 352 |
+| Checkpoint during that job, GiB/s | 0.86, 2.25, 2.61 | 1.56, 1.77, 1.61 |
+| Mapped reads alone, GiB/s | 2.88, 3.24, 3.07 | 2.91, 3.23, 3.41 |
+| Small calls alone, GiB/s | 6.13, 7.09, 6.33 | 5.91, 6.02, 6.24 |
+| One `read` for each sample, alone, GiB/s | 9.14, 9.37, 8.92 | 8.74, 8.70, 8.84 |
+| CPU seconds for each GiB | 3.77, 3.29, 3.42 | 3.86, 4.08, 4.11 |
+| Of those, on the storage servers | 0.85, 0.78, 0.82 | 1.11, 1.26, 1.22 |

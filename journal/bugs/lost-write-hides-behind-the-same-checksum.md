@@ -20,6 +20,7 @@ We did not build two other fixes. Verifying recent writes when a drive opens wou
 Copying them again from another member could replace both good copies with the bad one, after a power cut to the whole chain.
 
 **Cost.** A server hashes all that it writes to a drive or reads from one, but not what it serves from its cache. The hash alone took 0.09 to 0.12 CPU-s for each GiB in memory, on a busy AMD EPYC.
-The index doubles, from 1.1 to 2.3 KB for each whole chunk, measured on 200,000 chunks. Opening a drive reads the index, and so takes up to twice as long. That time, and the throughput of a cluster, were not measured.
+The index doubles, from 1.1 to 2.3 KB for each whole chunk, measured on 200,000 chunks. Opening a drive reads the index, and so takes up to twice as long. That time was not measured.
+In [the training job](../cost-of-the-fixes.md), the servers now take 1.2 CPU-s for each GiB, where the previous release takes 0.8. That includes the other fixes.
 
 **Test.** `test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum` and the test after it, in `testing/regressions/test_corrupt_blocks.py`, and `crates/chunks/src/tests/same_checksums.rs`.

@@ -9,6 +9,7 @@
 **Cause.** The native code asks a buffer for a format, a shape and strides, which those objects lack. `mv` created the new link under its final name.
 
 **Fix.** The package passes a view that has them. `mv` creates the link under a hidden name, and renames it.
+A tester found that the first version made writes fail while another thread was importing numpy. `test_a_file_can_be_written_while_another_thread_imports_a_library` checks that.
 
 **Cost.** Not measured.
 
