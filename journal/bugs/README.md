@@ -61,6 +61,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
+| [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
@@ -329,7 +330,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
-| [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
 | [A write-back at the largest offset overflowed](write-back-at-the-largest-offset-overflowed.md) | hang or crash |

@@ -20,7 +20,7 @@ and a recall that has begun lets page reads go on again. That request may have g
 **Cost.** After a punch that begins or ends inside a page, another host's call waits until the caller has had a core, for up to 5 s. The same goes for the other calls, if the file is open and has had pages on this host, and its new end is inside a page.
 Those calls then also wait for another host's writes to be published.
 
-**What remains.** The zeros can still show for a moment:
+**What remains.** The zeros can still show for a moment, and are saved for good if this host stores anywhere in that page:
 
 - if this host truncates under modified pages, and cannot serve page reads as the owner: another host has stores waiting too, an earlier page read is still asking meta, or the meta leader is of the last release.
   A page read then needs the next lease, and the kernel waits for that read;
@@ -28,7 +28,7 @@ Those calls then also wait for another host's writes to be published.
 - if the meta leader is of the last release, the file is contended, and this client [may not write](chmod-zeroed-a-later-write-during-an-upgrade.md);
 - perhaps after a `chmod` on a very busy host, [although four causes of that are fixed](slow-stat-or-chmod-zeroed-a-later-write.md). See below;
 - if the file's first page is read only after the answer;
-- if a `stat` needs over 0.25 s, and this host's truncate [goes ahead of it](truncate-waited-for-a-slow-page-read.md);
+- if a `stat` needs over 0.25 s, and this host's truncate [goes ahead of it](truncate-waited-for-a-slow-page-read.md). With the storage servers paused, a tester lost a synced write in one such turn of 28, and did not trace it;
 - if this host stores to those very bytes before the call has returned, or if its mount is being upgraded just then.
 
 **What we tried.** For the first gap, a truncate that could keep no lease answered with its size rounded up to a page, so that the kernel zeroes nothing. It first raised the kernel's size past that,

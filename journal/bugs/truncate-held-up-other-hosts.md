@@ -21,12 +21,11 @@ a page read whose lease had ended asked meta again, and the host's own truncate 
 At first the turns added a stall of 5 s on a host that also stored. Its truncate waited for a `stat`, whose caller waited for a write-back, which the kernel holds back during a truncate. A truncate now waits for only 0.25 s.
 That caller had mostly gone on to `mmap` the file, so the lease is no longer kept for a caller that waits in `mmap`.
 
-Two more stalls needed no stores, only a page read that a busy machine had made slow. Both [are fixed](truncate-waited-for-a-slow-page-read.md).
+Two more stalls needed no stores, only a page read that a busy machine had made slow. One of them [is fixed](truncate-waited-for-a-slow-page-read.md).
 
 **What remains.** If hosts also store to their mappings, all calls on the file can still stall. Stalls of both lengths were seen before the fixes too.
 
 - For 5 s, though no run has shown it since the last change. A truncate waits for a recall to be answered, the recall for a `stat`'s caller, and that caller for a write-back, which the kernel holds back during the truncate.
-  The fix for slow page reads should end this too, but no test shows that.
 - For 20 s, which is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md). [One cause of such a wait is fixed](chmod-beside-stores-stalled-a-file.md). We have not shown that it was the only one.
 
 **Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.

@@ -1164,6 +1164,8 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores)
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
 
 
+# A slow set-up can let the `stat` end first.
+@known_issue("truncate-waited-for-a-slow-page-read", sometimes=True)
 def test_a_truncate_that_goes_ahead_of_a_stat_does_not_wait_for_the_recall_that_the_stat_holds_up(lab):
     lab.up()
 

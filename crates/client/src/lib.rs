@@ -65,7 +65,7 @@ pub use handle::{Handle, OpenOptions};
 pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
-pub use read::keeper::{LeaseKeeper, PassedKeepers};
+pub use read::keeper::LeaseKeeper;
 pub use read::pages::PageLease;
 pub use write::{AppendPart, KernelOffset, Merge, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel};
 

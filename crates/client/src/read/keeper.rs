@@ -7,7 +7,6 @@
 //! and the mount holds them back for a `stat`.
 
 use std::sync::Arc;
-use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use catena_types::{InodeId, Moment};
@@ -37,12 +36,7 @@ pub(crate) struct Keepers {
     pub coming: u32,
     /// The page reads that are asking meta.
     pub asking_reads: u32,
-    /// The thread that has [passed them](Client::pass_keepers).
-    passed_by: Option<ThreadId>,
 }
-
-/// See [`Client::pass_keepers`]. Drop it on the thread that got it.
-pub struct PassedKeepers(Arc<Inode>);
 
 /// Once it has begun, holds up recalls until it is dropped. Page reads go on meanwhile, and ask meta nothing.
 pub struct LeaseKeeper {
@@ -55,10 +49,6 @@ impl Keepers {
     pub fn is_any(&self) -> bool {
         self.count > 0
     }
-
-    fn end_passing(&mut self) {
-        self.passed_by.take_if(|thread| *thread == std::thread::current().id());
-    }
 }
 
 impl State {
@@ -67,11 +57,8 @@ impl State {
     }
 
     fn is_lease_kept(&self) -> bool {
-        let keepers = &self.pages.keepers;
         // The kernel may be waiting for a write-back, which needs a cached lease to go back.
-        keepers.is_any()
-            && keepers.passed_by.is_none()
-            && (self.owner.is_some() || self.write_backs.is_empty())
+        self.pages.keepers.is_any() && (self.owner.is_some() || self.write_backs.is_empty())
     }
 
     /// Whether this thread's truncate owns the file, and needs nothing more of meta to serve page reads.
@@ -99,17 +86,6 @@ impl Client {
     /// The keeper has yet to begin.
     pub fn lease_keeper(&self, inode: InodeId) -> Result<LeaseKeeper> {
         Ok(LeaseKeeper { inode: self.core.inode(inode)?, kept: None })
-    }
-
-    /// For a truncate that has stopped waiting for a `stat`. No keeper holds up recalls until the result is dropped, or
-    /// this thread begins a keeper of its own.
-    ///
-    /// The `stat`'s keeper may be waiting for a page read, that read for the truncate, and the truncate for a recall.
-    pub fn pass_keepers(&self, inode: InodeId) -> Option<PassedKeepers> {
-        let inode = self.core.inodes.get(inode)?;
-        inode.state.lock().pages.keepers.passed_by = Some(std::thread::current().id());
-        inode.changed.notify_all();
-        Some(PassedKeepers(inode))
     }
 
     /// Gets a lease for pages and keeps it. Returns the size under that lease, past which the kernel may zero.
@@ -193,7 +169,6 @@ impl LeaseKeeper {
     }
 
     pub(crate) fn begin(&mut self, state: &mut State) {
-        state.pages.keepers.end_passing();
         state.pages.keepers.count += u32::from(self.kept.replace(state.lease_generation).is_none());
     }
 
@@ -205,12 +180,6 @@ impl LeaseKeeper {
             state.drop_pages(false);
         }
         self.inode.changed.notify_all();
-    }
-}
-
-impl Drop for PassedKeepers {
-    fn drop(&mut self) {
-        self.0.state.lock().pages.keepers.end_passing();
     }
 }
 

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use catena_client::{Attributes, InodeId, LeaseKeeper, PassedKeepers};
+use catena_client::{Attributes, InodeId, LeaseKeeper};
 use rustix::io::Result;
 
 use super::{Adapter, is_write_back};
@@ -61,11 +61,7 @@ impl Adapter {
     }
 
     /// Takes a [turn](crate::kernel::turns) if page reads will wait for this request.
-    pub(super) fn await_turn(
-        &self,
-        node: u64,
-        request: &Request,
-    ) -> Result<Option<(Option<PassedKeepers>, Turn)>> {
+    pub(super) fn await_turn(&self, node: u64, request: &Request) -> Result<Option<Turn>> {
         let mut arguments = request.arguments.clone();
         let (node, is_truncate) = match request.header.opcode {
             opcode::WRITE if !is_write_back(&arguments.take()?) => (node, false),
@@ -75,12 +71,10 @@ impl Adapter {
             _ => return Ok(None),
         };
         let inode = self.nodes.inode(node);
-        let turn = self.turns.for_change(inode, node, request.header.unique, is_truncate, |wait| {
+        Ok(Some(self.turns.for_change(inode, node, request.header.unique, is_truncate, |wait| {
             // The `stat` may need a drop, which a truncate holds up already.
             if is_truncate { self.client.while_truncating(inode, wait) } else { wait() }
-        });
-        let passed = (is_truncate && turn.has_passed_a_stat).then(|| self.client.pass_keepers(inode));
-        Ok(Some((passed.flatten(), turn)))
+        })))
     }
 
     /// Once the file has shrunk, only the kernel knows which answers it has ignored.

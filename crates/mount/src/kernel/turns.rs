@@ -4,7 +4,6 @@
 //! and truncates, and those may wait at meta for the recall. The kernel's inode lock does not keep them apart, since a
 //! `stat` does not take it.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +36,6 @@ enum Call {
 pub struct Turn {
     turns: Arc<Turns>,
     call: (InodeId, Call),
-    /// This change has stopped waiting for a `stat`.
-    pub has_passed_a_stat: bool,
 }
 
 impl Turns {
@@ -48,7 +45,7 @@ impl Turns {
         calls.push((inode, Call::Stat));
         let is_changing = |calls: &mut Vec<_>| of(calls, inode).any(|call| call != Call::Stat);
         self.changed.wait_while_for(&mut calls, is_changing, MAX_WAIT);
-        Turn { turns: self.clone(), call: (inode, Call::Stat), has_passed_a_stat: false }
+        Turn { turns: self.clone(), call: (inode, Call::Stat) }
     }
 
     /// If the change must wait, `around_wait` is given that wait to run.
@@ -66,14 +63,13 @@ impl Turns {
                 && !of(calls, inode).any(|call| call.is_change_after(node, request))
         };
         let call = (inode, Call::Change { node, request });
-        let (mut calls, has_passed_a_stat) = (self.calls.lock(), Cell::new(false));
+        let mut calls = self.calls.lock();
         if must_wait(&mut calls) {
             drop(calls);
             let max_wait = if is_truncate { MAX_WAIT_IN_TRUNCATE } else { MAX_WAIT };
             around_wait(&|| {
                 let mut calls = self.calls.lock();
                 self.changed.wait_while_for(&mut calls, must_wait, max_wait);
-                has_passed_a_stat.set(must_wait(&mut calls));
                 calls.push(call);
                 // An earlier part of the same write may have had no core yet.
                 self.changed.notify_all();
@@ -81,7 +77,7 @@ impl Turns {
         } else {
             calls.push(call);
         }
-        Turn { turns: self.clone(), call, has_passed_a_stat: has_passed_a_stat.get() }
+        Turn { turns: self.clone(), call }
     }
 
     /// If so, the call that made `request` no longer has the kernel's inode lock.
@@ -137,7 +133,7 @@ mod tests {
         let _stat = turns.for_stat(FILE);
         let is_quick = |_| {
             let began = std::time::Instant::now();
-            assert!(turns.for_change(FILE, 7, 10, true, |wait| wait()).has_passed_a_stat);
+            turns.for_change(FILE, 7, 10, true, |wait| wait());
             began.elapsed() < MAX_WAIT
         };
         // A busy machine may delay any one attempt.
