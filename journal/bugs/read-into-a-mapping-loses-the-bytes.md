@@ -32,6 +32,9 @@ a fifth of a drop's time: another host's read behind 64 MiB of stored zeros took
 - if it waits for a lease for over 1 s, or for 20 ms if it reads the mapped file itself. It may then be waiting for the drop;
 - for any such read before Linux 6.16, which can drop a page before its write-back has been answered.
 
+On a badly overloaded machine, the visible caller's case of `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` failed once: its `msync` reported such a loss with `EIO`.
+We have not traced that, and do not know whether bytes were lost, or a read that had been refused and repeated was reported needlessly.
+
 Refusing every read that overlaps a drop would fail unrelated programs.
 
 The mount cannot prevent such a drop. In `mm/truncate.c`, `folio_unmap_invalidate` unmaps the page, has it written back (`folio_launder`) and removes it, and never looks at its references.

@@ -39,5 +39,7 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
 - The upgrade that took 1.5 s with a million files in the kernel's cache has not been traced.
 - The `EIO` [was never explained](../eio-under-starvation.md), because that run kept no log.
 
+In the latest outside check, on an overloaded machine, other hosts' writes overtook one write to a mapped file for 11.6 s while a mount kept crashing. A mapped read beside it took 13.4 s. We have not traced that.
+
 **Test.** `test_an_append_is_durable_within_ten_seconds_while_a_checkpoint_saturates_the_network` in `testing/regressions/test_stall_targets.py` sometimes fails, as expected. The other misses are
 tenths of a second, which only an idle machine can tell from noise. `catena-test chaos` and the scripts in `testing/measure` measure them.
