@@ -14,6 +14,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [A restore does not notice a truncation once the file has grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
+| [A store past the end of a file can survive its growth through an alias](store-past-the-end-survives-growth.md) | wrong answer |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
