@@ -4,23 +4,28 @@
 //! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
 //! comes here whatever size the kernel believes the file to have. Snapshots are the exception: see [`immutable`].
 
+mod allocate;
 mod attributes;
-mod data;
+mod copy;
 mod growth;
 mod immutable;
 mod locks;
 mod modes;
 mod moves;
 mod names;
+mod open;
 mod owners;
+mod page_reads;
 mod parents;
 mod permissions;
+mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod seeks;
 mod snapshots;
 mod splices;
 mod truncate;
+mod write;
 mod write_backs;
 mod zeroing;
 

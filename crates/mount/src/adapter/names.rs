@@ -7,8 +7,8 @@ use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
-use super::data::opened;
 use super::growth::follows;
+use super::open::opened;
 use super::zeroing::{Keeper, SizedCall};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;

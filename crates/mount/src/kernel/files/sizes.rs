@@ -1,178 +1,33 @@
-//! What the kernel has cached for each regular file, and acts on: its size, its permissions, and perhaps pages.
-//!
-//! The kernel silently ignores the attributes in a reply if it has changed its own copy meanwhile, as every write does.
-//! Only the replies to a few calls, such as `SETATTR`, are *forced updates* that it always applies. So:
-//!
-//! - **Size.** While a thread of this host truncates or allocates, some kernels give `stat` the smaller of our reply
-//!   and their own size. Such a call can begin after our reply has left, so no ordering of replies prevents this.
-//!   When a reply to `GETATTR` leaves, the kernel must have at least that size, or a size that the file has had since
-//!   the request came. The table keeps a lower bound, and [`Files::getattr`] raises the kernel's size if need be.
-//! - **Access.** When another host changes a file's owner or mode, lookups return a new FUSE node, for which the kernel
-//!   has no old attributes. Open descriptors keep the old node. But a second node has a second set of pages. So a node
-//!   that has pages is still returned to users whose rights did not change, and to all users while there are no writes
-//!   that could make the kernel ignore the new attributes. A file that is not open [keeps its node](Files::settle_access).
+//! The size that the kernel remembers for a file.
 
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, InodeId, Interrupt, WriteKind};
-use parking_lot::{Condvar, Mutex};
+use catena_client::{Attributes, InodeId, WriteKind};
 use rustix::io::Result;
 
-use super::access::Access;
-use super::file::{KernelFile, LastPart, MAX_WAKE_UP_DELAY, SavedFile};
-use super::nodes::{Dentry, Nodes};
-use super::page_reads::PageReads;
-use super::read_buffers::ReadBuffers;
-use super::records::Records;
-use super::refusals::WriteId;
-use super::sizes::AmbiguousWrite;
-use crate::fuse::abi::{self, InHeader, TransferIn};
+use super::Files;
+use crate::fuse::abi::InHeader;
 use crate::fuse::own_calls::InodeLock;
-use crate::fuse::{
-    Device, Inspections, caller, drop_usable_pages, until_blocked, with_deadline, with_extensible_deadline,
-};
+use crate::fuse::{caller, until_blocked, with_deadline};
+use crate::kernel::access::Access;
+use crate::kernel::file::{KernelFile, LastPart, MAX_WAKE_UP_DELAY, SavedFile};
+use crate::kernel::refusals::WriteId;
+use crate::kernel::sizes::AmbiguousWrite;
 
 /// How long another host's call waits for a request that is being served here, which may be a truncate that waits for
 /// that host.
 const MAX_WAIT_FOR_REPLY: Duration = Duration::from_millis(20);
-/// How long a read or a write waits for a drop beside write-backs, which may not be the drop's own.
-const MAX_WAIT_FOR_WRITE_BACKS: Duration = Duration::from_secs(60);
-
-/// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
-pub struct Files {
-    device: Arc<Device>,
-    nodes: Arc<Nodes>,
-    /// By node. Locked before `nodes`.
-    table: Mutex<HashMap<u64, Box<SavedFile>>>,
-    records: Records,
-    update_forced: Condvar,
-    /// Bounds the threads that wait for the callers of forced updates to get a core.
-    waits_for_callers: Inspections,
-    page_reads: Arc<PageReads>,
-    pub read_buffers: Arc<ReadBuffers>,
-}
 
 impl Files {
-    /// Continues with the files that earlier processes saved, and with their nodes. The two are restored at the same
-    /// time.
-    pub fn restore(device: Arc<Device>, records: &Records) -> anyhow::Result<Self> {
-        let (nodes, table) = std::thread::scope(|scope| {
-            let nodes = std::thread::Builder::new().spawn_scoped(scope, || Nodes::restore(records))?;
-            let table = SavedFile::restore_all(records)?;
-            anyhow::Ok((Arc::new(nodes.join().expect("a panic ends the process")?), table))
-        })?;
-        Ok(Self {
-            device,
-            nodes,
-            table: Mutex::new(table),
-            records: records.clone(),
-            update_forced: Condvar::new(),
-            waits_for_callers: Inspections::default(),
-            page_reads: Arc::default(),
-            read_buffers: Arc::default(),
-        })
-    }
-
-    pub fn nodes(&self) -> Arc<Nodes> {
-        self.nodes.clone()
-    }
-
-    pub fn hand_over(&self) {
-        self.table.lock().iter_mut().for_each(|(&node, file)| file.hand_over(node, &self.records));
-    }
-
-    /// The nodes that may have pages.
-    pub fn with_pages(&self) -> Vec<u64> {
-        self.table.lock().iter().filter(|(_, file)| file.state().has_pages).map(|(&node, _)| node).collect()
-    }
-
-    /// Chooses the FUSE node with which to answer `user`'s lookup of a file. `dentry` and `verified` are as for
-    /// [`Nodes::select_node`].
-    pub fn select_node(
-        &self,
-        attributes: &Attributes,
-        fetched_after: Instant,
-        user: u32,
-        dentry: &Dentry,
-        verified: &[u64],
-    ) -> u64 {
-        let (files, inode) = (&mut *self.table.lock(), attributes.inode);
-        let known = self.nodes.all(inode);
-        for &node in &known {
-            if let Some(file) =
-                files.get_mut(&node).filter(|file| file.state().access != Access::certain(attributes))
-            {
-                file.change(node, &self.records, |file| file.check_access(attributes, fetched_after));
-            }
-        }
-        let is_safe_for = |node| files.get(&node).is_some_and(|file| file.state().is_safe_for(user));
-        let node = self.nodes.select_node(inode, dentry, verified, is_safe_for);
-        let file = files.entry(node).or_insert_with(|| SavedFile::new(KernelFile::new(attributes)));
-        file.change(node, &self.records, |file| self.report_size(node, file, attributes.size, fetched_after));
-        node
-    }
-
-    /// Call before [`Self::select_node`], so that a file whose owners or mode have changed can keep its newest node. `apply`
-    /// makes the kernel fetch them, and says whether it then has those of `found`. Returns false if they have changed again,
-    /// and `None` if there is nothing to do or it cannot be done.
-    pub fn settle_access(
-        &self,
-        found: &Attributes,
-        fetched_after: Instant,
-        is_wanted: impl FnOnce() -> bool,
-        apply: impl FnOnce(u64) -> Option<bool>,
-    ) -> Option<bool> {
-        let (node, certain) = (self.nodes.all(found.inode).pop()?, Access::certain(found));
-        let is_settled = self.table.lock().get(&node)?.state().access == certain;
-        if is_settled || !is_wanted() {
-            return None;
-        }
-        self.change(node, |file| file.check_access(found, fetched_after));
-        // The kernel applies a forced update's mode however late that is.
-        let before = self.get(node).filter(|file| {
-            !file.is_being_forced()
-                && !file.may_be_forced_unseen()
-                && file.forcing_thread.is_none_or(|it| self.await_progress(it, file.forcing_user))
-        })?;
-        let is_kept = apply(node)?;
-        Some(self.table.lock().get_mut(&node)?.change(node, &self.records, |file| {
-            let is_settled = is_kept
-                && file.access.is_latest(found)
-                && file.access_changes == before.access_changes
-                && file.forced_updates_begun == before.forced_updates_begun;
-            if is_settled {
-                file.access = certain;
-            }
-            is_settled
-        }))
-    }
-
     /// Call before `size` is sent in a reply for which the kernel holds no inode lock.
-    fn report_size(&self, node: u64, file: &mut KernelFile, size: u64, fetched_after: Instant) {
+    pub(super) fn report_size(&self, node: u64, file: &mut KernelFile, size: u64, fetched_after: Instant) {
         if file.is_outgrown(size, fetched_after) {
             self.device.drop_attributes(node);
         }
         file.record_reported_size(size, fetched_after);
-    }
-
-    /// Moves the name of `node` to an older node that has the file's pages, and returns the older node. The `open` must
-    /// then be repeated. This way, mappings from before and after another host's rename share their pages.
-    pub fn transfer_dentry(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
-        let files = self.table.lock();
-        let get = |node| files.get(&node).map(|file| file.state());
-        get(node).filter(|opened| !opened.has_pages)?;
-        let is_successor = |node| get(node).is_some_and(|file| file.has_pages && file.is_safe_for(user));
-        self.nodes.transfer_dentry(inode, node, is_successor)
-    }
-
-    /// Whether writes have begun since a lookup returned this mapped node to `user`. They may have made the kernel
-    /// ignore the file's new mode.
-    pub fn may_have_stale_permissions(&self, node: u64, user: u32) -> bool {
-        self.get(node).is_some_and(|file| file.has_pages && !file.is_safe_for(user))
     }
 
     /// Call before a file is opened. If the file is not yet open for writing, no write can be in flight, so old sizes
@@ -444,107 +299,6 @@ impl Files {
         });
     }
 
-    /// Serves a request that fills the pages of `bytes`.
-    ///
-    /// Only one of a file's nodes has any one page, so that all mappings on this host show the same bytes.
-    pub fn read_pages<T>(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        interrupt: &Interrupt,
-        mut read: impl FnMut() -> Result<T>,
-    ) -> Result<T> {
-        if let Some(file) = self.table.lock().get_mut(&node).filter(|file| !file.state().has_pages) {
-            file.change(node, &self.records, |file| file.has_pages = true);
-        }
-        if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(inode, node, bytes.clone(), interrupt, &mut read);
-            // An alias's first read may have gone around this one.
-            if self.aliases_with_pages(inode, node).is_empty() {
-                return outcome;
-            }
-        }
-        self.page_reads.serve_in_turn(inode, node, bytes.clone(), interrupt, || {
-            for alias in self.aliases_with_pages(inode, node) {
-                self.page_reads.drop_other_pages(&self.device, alias, &bytes);
-            }
-            read()
-        })
-    }
-
-    /// Call before a direct read through `node`, for which the kernel writes back only that node's pages.
-    pub fn write_back_aliases(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        is_writable: impl FnOnce() -> bool,
-    ) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            self.drop_for_transfer(aliases, bytes);
-        }
-    }
-
-    fn drop_for_transfer(&self, nodes: Vec<u64>, bytes: Range<u64>) {
-        let device = self.device.clone();
-        if !bytes.is_empty() {
-            self.await_drops(nodes, &bytes, move |node, bytes| device.drop_some_pages(node, bytes.clone()));
-        }
-    }
-
-    fn drop_around_reads(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
-        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-        self.await_drops(nodes, bytes, move |node, bytes| page_reads.drop_other_pages(&device, node, bytes));
-    }
-
-    /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
-    /// that is being served. So it is given up after a second in which no write-back of these nodes was being served, and
-    /// the pages behind that write-back are dropped by going around it.
-    fn await_drops(
-        &self,
-        nodes: Vec<u64>,
-        bytes: &Range<u64>,
-        drop_pages: impl Fn(u64, &Range<u64>) + Send + 'static,
-    ) {
-        if nodes.is_empty() {
-            return;
-        }
-        let count = |counter: fn(&KernelFile) -> u64| -> u64 {
-            let table = self.table.lock();
-            nodes.iter().filter_map(|node| table.get(node)).map(|file| counter(file.state())).sum()
-        };
-        let (began, mut ended) = (Instant::now(), count(|file| file.write_backs_ended));
-        let extend = |_| {
-            let ended_before = std::mem::replace(&mut ended, count(|file| file.write_backs_ended));
-            count(|file| file.write_backs_begun) > ended_before && began.elapsed() < MAX_WAIT_FOR_WRITE_BACKS
-        };
-        let (dropped, range) = (nodes.clone(), bytes.clone());
-        let drop_all = move || dropped.into_iter().for_each(|node| drop_pages(node, &range));
-        if with_extensible_deadline(drop_all, extend).is_none() {
-            self.go_around(nodes, bytes);
-        }
-    }
-
-    pub fn has_aliases(&self, inode: InodeId, node: u64) -> bool {
-        self.nodes.all(inode).iter().any(|&alias| alias != node)
-    }
-
-    fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
-        self.nodes_with_pages(inode).into_iter().filter(|&alias| alias != node).collect()
-    }
-
-    /// Roughly the file's size, if the node may have pages.
-    pub fn size_if_paged(&self, node: u64) -> Option<u64> {
-        let table = self.table.lock();
-        table
-            .get(&node)
-            .map(|file| file.state())
-            .filter(|it| it.has_pages)
-            .map(|it| it.latest.max(it.min_size))
-    }
-
     /// Call before the kernel is given pages of a file of `size` bytes. The kernel crops write-backs at its own size,
     /// and takes a page past that size for the end of the file.
     ///
@@ -694,152 +448,6 @@ impl Files {
         self.nodes.all(inode).into_iter().filter(is_short).collect()
     }
 
-    /// For a node of any kind.
-    pub fn forget(&self, node: u64, lookups: u64) {
-        let mut files = self.table.lock();
-        if let Some(_record) = self.nodes.forget(node, lookups) {
-            files.remove(&node);
-        }
-    }
-
-    /// Returns whether the node was removed: see [`Nodes::forget_inherited`].
-    pub fn forget_inherited(&self, node: u64) -> bool {
-        let mut files = self.table.lock();
-        self.nodes.forget_inherited(node).inspect(|_record| drop(files.remove(&node))).is_some()
-    }
-
-    /// Has the kernel write back and drop the file's pages.
-    pub fn drop_pages(&self, inode: InodeId) {
-        self.drop_pages_of(self.nodes_with_pages(inode));
-    }
-
-    /// As [`Self::drop_pages`], for the file's nodes other than `node`.
-    pub fn drop_pages_of_aliases(&self, inode: InodeId, node: u64, is_writable: impl FnOnce() -> bool) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            self.drop_pages_of(aliases);
-        }
-    }
-
-    fn drop_pages_of(&self, nodes: Vec<u64>) {
-        for node in nodes {
-            self.while_dropping(node, || {
-                self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX))
-            });
-        }
-    }
-
-    /// As [`Self::drop_pages`], for a node's pages from `offset` on. They are waited for only briefly.
-    pub fn drop_pages_from(&self, node: u64, offset: u64) {
-        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-        let bytes = offset.next_multiple_of(rustix::param::page_size() as u64)..u64::MAX;
-        with_deadline(move || page_reads.drop_other_pages(&device, node, &bytes));
-    }
-
-    /// For a drop that waits for the write-back of `held`. It gives up after a second in which no other has been answered, as
-    /// when a truncate waits for that one.
-    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
-        let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
-        for node in self.nodes_with_pages(inode) {
-            let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-            let sides = [0..held.start, end..u64::MAX];
-            let drop_all =
-                move || sides.iter().for_each(|side| page_reads.drop_other_pages(&device, node, side));
-            let count = || self.get(node).map(|file| file.write_backs_ended);
-            let mut ended = count();
-            with_extensible_deadline(drop_all, |_| std::mem::replace(&mut ended, count()) != ended);
-        }
-        // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
-        self.go_around(self.nodes_with_pages(inode), &held);
-    }
-
-    /// For a drop that is held up: drops the pages that it has yet to reach.
-    pub fn drop_usable_pages(&self, inode: InodeId) {
-        self.go_around(self.nodes_with_pages(inode), &(0..u64::MAX));
-    }
-
-    fn go_around(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
-        let sized = nodes.into_iter().filter_map(|node| Some((node, self.size_if_paged(node)?)));
-        drop_usable_pages(&self.device, sized, bytes);
-    }
-
-    /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
-    pub fn drop_all_pages(&self, node: u64) {
-        self.while_dropping(node, || self.device.drop_pages(node));
-    }
-
-    fn while_dropping(&self, node: u64, drop_pages: impl FnOnce()) {
-        if self.get(node).is_some_and(|file| file.may_have_writable_mapping) {
-            self.read_buffers.while_dropping(self.nodes.inode(node), drop_pages)
-        } else {
-            drop_pages()
-        }
-    }
-
-    pub fn note_writable_pages(&self, node: u64) {
-        if let Some(file) = self.table.lock().get_mut(&node) {
-            file.narrow(|file| file.may_have_writable_mapping = true);
-        }
-    }
-
-    /// Only these are told to drop pages, because that also makes the kernel ignore the attributes in replies that are in
-    /// flight.
-    pub fn nodes_with_pages(&self, inode: InodeId) -> Vec<u64> {
-        let (table, mut nodes) = (self.table.lock(), Vec::from_iter(self.nodes.all(inode)));
-        nodes.retain(|node| table.get(node).is_some_and(|file| file.state().has_pages));
-        nodes
-    }
-
-    /// Serves a write through `node`, and keeps the file's pages in step with it.
-    pub fn keep_pages_fresh<T>(
-        &self,
-        inode: InodeId,
-        node: u64,
-        request: &TransferIn,
-        write: impl FnOnce() -> T,
-    ) -> T {
-        // Two nodes that were writing back pages would wait for each other.
-        if request.transfer_flags & abi::WRITE_CACHE != 0 {
-            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_begun += 1));
-            let outcome = write();
-            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_ended += 1));
-            return outcome;
-        }
-        let may_be_append =
-            request.flags & libc::O_APPEND != 0 || self.may_have_had_size(node, request.offset);
-        let bytes = if !may_be_append {
-            request.offset..request.offset.saturating_add(request.size.into())
-        } else if self.aliases_with_pages(inode, node).is_empty() {
-            self.get(node).map_or(0, |file| file.min_size.min(request.offset))..u64::MAX
-        } else {
-            // It lands at the true end, which only the node that has the pages is sure to know.
-            0..u64::MAX
-        };
-        self.change_bytes(inode, node, bytes, write)
-    }
-
-    /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case the first drop
-    /// was given up: older kernels would keep those pages.
-    pub fn change_bytes<T>(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        change: impl FnOnce() -> T,
-    ) -> T {
-        let outcome = self.page_reads.exclude(inode, node, &bytes, || {
-            self.drop_around_reads(self.nodes_with_pages(inode), &bytes);
-            change()
-        });
-        self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
-        outcome
-    }
-
-    /// Call inside [`Self::change_bytes`], once the bytes have changed and before waiting for a page.
-    pub fn end_change(&self) {
-        self.page_reads.end_change();
-    }
-
     /// Serves and answers a [resizing call](SavedFile): one whose reply can change the kernel's size.
     pub fn resize<T>(&self, node: u64, serve_and_answer: impl FnOnce() -> T) -> T {
         self.table.lock().entry(node).and_modify(|file| file.begin_resizing());
@@ -905,7 +513,7 @@ impl Files {
         self.fetch_and_raise(node, thread, before, None, fetch, |size| self.device.raise_size(node, size))
     }
 
-    pub(super) fn fetch_and_raise(
+    pub(in crate::kernel) fn fetch_and_raise(
         &self,
         node: u64,
         thread: u32,
@@ -953,7 +561,7 @@ impl Files {
     }
 
     /// Returns false if too many threads wait for `user`'s already. She can keep them from a core for as long as she likes.
-    fn await_progress(&self, thread: u32, user: u32) -> bool {
+    pub(super) fn await_progress(&self, thread: u32, user: u32) -> bool {
         let wait = move || {
             caller::await_progress(thread);
             Some(())
@@ -977,15 +585,5 @@ impl Files {
         };
         self.update_forced.wait_while_for(&mut table, is_unanswered, max_wait);
         table.get(&node).map(|file| file.state().clone())
-    }
-
-    pub(super) fn get(&self, node: u64) -> Option<KernelFile> {
-        self.table.lock().get(&node).map(|file| file.state().clone())
-    }
-
-    fn change(&self, node: u64, change: impl FnOnce(&mut KernelFile)) {
-        if let Some(file) = self.table.lock().get_mut(&node) {
-            file.change(node, &self.records, change);
-        }
     }
 }

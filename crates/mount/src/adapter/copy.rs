@@ -1,0 +1,85 @@
+//! Serves `COPY_FILE_RANGE`.
+
+use catena_client::{Handle, InodeId};
+use rustix::io::{Errno, Result};
+
+use super::{Adapter, ToErrno};
+use crate::calls::Call;
+use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
+use crate::memory::Memory;
+
+const COPY_STEP_BYTES: u64 = 4 << 20;
+/// A longer copy is answered short, so that its caller gets to see signals and to show progress.
+const MAX_COPY_BYTES: u64 = 256 << 20;
+
+impl Adapter {
+    /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
+    pub(super) fn copy(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: CopyFileRangeIn,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<WriteOut> {
+        let target = self.nodes.inode(request.target_node);
+        // The kernel misses this when it has two nodes for the file.
+        if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
+            return Err(Errno::INVAL);
+        }
+        self.check_may_copy_into(target)?;
+        if header.uid != 0 {
+            self.client.clear_set_id_bits(target).errno()?;
+        }
+        self.growth.follow(InodeId(header.node), Handle(request.source));
+        let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
+        while copied < wanted {
+            let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
+            let piece = TransferIn {
+                handle: request.source,
+                offset: request.source_offset + copied,
+                size,
+                transfer_flags: abi::READ_LOCKOWNER,
+                // The source of a copy is seldom read again.
+                flags: libc::O_DIRECT,
+                ..TransferIn::default()
+            };
+            self.write_back_aliases(node, &piece);
+            let step = self.read(node, header, piece, call, memory).and_then(|filled| {
+                let buffer = &filled.joined();
+                let write =
+                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                if buffer.is_empty() {
+                    Ok(0)
+                } else {
+                    call.interrupt.guard(write).errno().map(|()| buffer.len())
+                }
+            });
+            match step {
+                Ok(length) => copied += length as u64,
+                Err(errno) if copied == 0 => return Err(errno),
+                Err(_) => {}
+            }
+            // A source that keeps growing is not followed.
+            if step != Ok(size as usize) {
+                break;
+            }
+        }
+        // The kernel has cut the copy at the source's remembered size, where it would end the next one too.
+        if self.files.may_have_had_size(node, request.source_offset + copied) && target.0 != header.node {
+            self.growth.catch_up(InodeId(header.node));
+        }
+        self.check_may_copy_into(target)?;
+        if copied > 0 {
+            self.files.note_growth(request.target_node, request.target_offset + copied);
+            self.growth.raise_aliases(target, request.target_node, || self.client.getattr(target));
+        }
+        Ok(WriteOut { size: copied as u32, _pad: 0 })
+    }
+
+    /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
+    /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
+    fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
+        if self.files.nodes_with_pages(target).is_empty() { Ok(()) } else { Err(Errno::OPNOTSUPP) }
+    }
+}

@@ -1,0 +1,72 @@
+//! Opens and releases files.
+
+use catena_client::{Handle, InodeId, OpenOptions};
+use rustix::io::Result;
+
+use super::growth::follows;
+use super::{Adapter, ToErrno};
+use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
+use crate::kernel::kept_pages::Check;
+
+/// Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages before the `open` returns.
+///
+/// `FOPEN_PARALLEL_DIRECT_WRITES` is left out on purpose. With it, `mmap` waits for the writes in progress while it holds
+/// the lock that they need to pin their buffers.
+pub fn opened(Handle(handle): Handle) -> OpenOut {
+    OpenOut { handle, open_flags: abi::FOPEN_DIRECT_IO, _backing: 0 }
+}
+
+impl Adapter {
+    /// Serves `OPEN`, which the kernel sends for an existing file after a lookup and a permission check.
+    pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
+        let inode = InodeId(header.node);
+        // The kernel starts over, and its lookup gets either a new node or the node that has the pages.
+        let is_retry = self.retries.take(header.pid, node) || self.nodes.may_have_failed_move(header.pid);
+        if self.files.may_have_stale_permissions(node, header.uid) {
+            return Err(self.retries.request(header.pid, None));
+        }
+        if !is_retry && let Some(successor) = self.files.transfer_dentry(inode, node, header.uid) {
+            return Err(self.retries.request(header.pid, Some(successor)));
+        }
+        if OpenOptions::from_flags(request.flags).write && !self.client.is_open_for_writing(inode) {
+            self.growth.repeat_doubtful_raise(inode, node);
+        }
+        self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
+        let open = self.open(inode, request)?;
+        if follows(request.flags) {
+            self.growth.follow(inode, Handle(open.handle));
+        }
+        self.windows.prepare_open(Some(node));
+        self.note_mapped(node);
+        Ok(open)
+    }
+
+    pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
+        let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
+        if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
+            self.client
+                .clear_set_id_bits(inode)
+                .errno()
+                .inspect_err(|_| drop(self.client.release(handle)))?;
+        }
+        self.files.await_strangers(inode);
+        let mut open = opened(handle);
+        if self.client.is_immutable(inode) {
+            open.open_flags =
+                self.view_open_flags(inode).inspect_err(|_| drop(self.client.release(handle)))?;
+        } else if self.client.has_current_pages(inode) {
+            open.open_flags |= abi::FOPEN_KEEP_CACHE;
+        }
+        Ok(open)
+    }
+
+    pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
+        let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        if !self.client.is_open_for_writing(inode) {
+            self.check_kept_pages(Check::ClosedFile(inode));
+        }
+        self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
+        self.mapped.remove_unless(&self.nodes.all(inode), || self.client.is_open(inode));
+        outcome
+    }
+}

@@ -1,0 +1,77 @@
+//! Serves `READ`. Those that fill the kernel's pages go on to [`page_reads`](super::page_reads).
+
+use catena_client::{Handle, InodeId, ReadKind};
+use rustix::io::{Errno, Result};
+
+use super::{Adapter, Answer, ToErrno};
+use crate::calls::Call;
+use crate::fuse::abi::{self, InHeader, TransferIn};
+use crate::fuse::caller;
+use crate::fuse::caller_memory::CallerMemory;
+use crate::kernel::read_buffers::BufferDropped;
+use crate::memory::{Memory, ReadData};
+
+impl Adapter {
+    pub(super) fn answer_read(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: TransferIn,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<Answer> {
+        let (buffers, thread) = (&self.files.read_buffers, header.pid);
+        let arrived_at = buffers.clock();
+        if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
+            let filled = self.read(node, header, request, call, memory)?;
+            return Ok(Answer::Read { filled, _permit: None, _pinned: None });
+        }
+        self.growth.follow(InodeId(header.node), Handle(request.handle));
+        self.write_back_aliases(node, &request);
+        let pinned = self.pinned_pages.begin_read(header, request.size as usize);
+        let filled = self.read(node, header, request, call, memory)?;
+        let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
+        let find = move || CallerMemory::new(thread).mapped_buffer(header.node, bytes);
+        let _permit = if caller::is_in_other_namespace(thread) {
+            None
+        } else {
+            let inspect = || self.inspections.run(header, find);
+            buffers.admit(thread, arrived_at, inspect).map_err(|BufferDropped| Errno::INTR)?
+        };
+        if !pinned.may_reply(&filled.parts) {
+            return Err(Errno::INTR);
+        }
+        Ok(Answer::Read { filled, _permit, _pinned: Some(pinned) })
+    }
+
+    /// Call before a direct read.
+    pub(super) fn write_back_aliases(&self, node: u64, read: &TransferIn) {
+        let (inode, bytes) =
+            (self.nodes.inode(node), read.offset..read.offset.saturating_add(read.size.into()));
+        self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
+    }
+
+    pub(super) fn read(
+        &self,
+        node: u64,
+        header: InHeader,
+        request: TransferIn,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<ReadData> {
+        let (handle, length) = (Handle(request.handle), request.size as usize);
+        let interrupt = call.interrupt.clone();
+        let mut read = |read_kind| {
+            let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
+            memory.read(length, call, fill)
+        };
+        if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
+            return read(if request.flags & libc::O_DIRECT == 0 {
+                ReadKind::Buffered
+            } else {
+                ReadKind::Direct
+            });
+        }
+        self.read_pages(node, header, request, interrupt, read)
+    }
+}
