@@ -11,7 +11,8 @@ MARKS = {
     ".py": re.compile(r'known_issue\(\s*"([^"]+)"'),
     ".rs": re.compile(r"// Known issue: ([\w-]+)"),
 }
-STATUS = re.compile(r"^\*\*Status:\*\* (fixed|partly fixed|open)\. ", re.MULTILINE)
+STATUS = re.compile(r"^\*\*Status:\*\* (fixed|partly fixed|open|kernel limit|not a bug)\. ", re.MULTILINE)
+OPEN = ("open", "partly fixed")
 
 
 def marked_slugs():
@@ -33,7 +34,7 @@ def entries():
 
 def open_entries():
     statuses = {slug: STATUS.search(text) for slug, text in entries().items()}
-    return {slug: status.string for slug, status in statuses.items() if status and status[1] != "fixed"}
+    return {slug: status.string for slug, status in statuses.items() if status and status[1] in OPEN}
 
 
 def test_every_entry_has_a_status():

@@ -17,10 +17,8 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.wire import Connection, record
 
 METAS = ["meta-0", "meta-1"]
-BACKUP_REQUEST, PREVIOUS_PROTOCOL_VERSION = 6, 7
 
 
 def back_up(lab, name="backup"):
@@ -119,23 +117,6 @@ def test_a_backup_that_has_been_restored_can_be_restored_again_after_an_append(l
     assert not restore(lab)
     assert read_file(lab.path(0, "tree/file")) == data
     lab.admin("restore finish")
-    expect_that_an_append_costs_the_backup_nothing(lab, data)
-
-
-def test_chunks_are_kept_for_a_backup_by_the_previous_releases_command(lab):
-    lab.up("--etcd")
-    os.mkdir(tree := lab.path(0, "tree"))
-    write_file(tree / "file", data := os.urandom(3 * MIB))
-    lab.catena("snapshot", "create", tree, "old")
-    lab.catena("snapshot", "delete", tree, "old")
-    back_up_the_store(lab)
-
-    def read_log_as_that_command_does(meta):
-        address, credentials = lab.flag(meta, "--listen"), lab.credentials("admin")
-        connection = Connection(address, credentials, "meta", version=PREVIOUS_PROTOCOL_VERSION)
-        return connection.call([BACKUP_REQUEST, record(0)])[0] == 0
-
-    wait_until(lambda: any(map(read_log_as_that_command_does, METAS)), "the leader has answered")
     expect_that_an_append_costs_the_backup_nothing(lab, data)
 
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use catena_types::{InodeId, MAX_FILE_BYTES, Moment};
+use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Want};
 use rustix::io::Errno;
 
@@ -135,7 +135,7 @@ impl Client {
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
-            sync_at_meta(&self.core, &file, state)
+            sync_at_meta(&file, state)
         } else {
             Ok(None)
         };
@@ -205,7 +205,7 @@ impl Client {
 }
 
 /// Waits for other clients' writes to the file. Returns the serial of a loss that this handle must report, if there is one.
-fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<Option<Serial>> {
+fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>) -> Result<Option<Serial>> {
     let (inode, known_loss) = (&file.inode, *file.known_loss.lock());
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
@@ -224,11 +224,6 @@ fn sync_at_meta(core: &Core, file: &OpenFile, state: &mut Guard<'_>) -> Result<O
                 state.has_dropped_writes_at_meta = false;
             }
             Ok(None)
-        }
-        // An earlier release knows of no losses, but has every write published before it lets a client read them.
-        Err(error) if error.is_unsupported() => {
-            let operation = Operation::Locate { inode: inode.id, bytes: 0..MAX_FILE_BYTES };
-            core.ask_for_info(inode, state, operation, None).map(|_| None)
         }
         Err(error) => Err(error),
     }

@@ -130,10 +130,8 @@ impl Core {
         if handles == 0 || is_confirmed || has_no_other_writer || state.is_immutable {
             return Ok(false);
         }
-        match self.ask_for_info(inode, state, Operation::FollowSize { inode: inode.id }, None) {
-            Err(error) if !error.is_unsupported() => return Err(error),
-            _ => state.following.is_confirmed |= state.following.lapses == lapses,
-        }
+        self.ask_for_info(inode, state, Operation::FollowSize { inode: inode.id }, None)?;
+        state.following.is_confirmed |= state.following.lapses == lapses;
         Ok(true)
     }
 
@@ -149,7 +147,6 @@ impl Core {
         let operation = Operation::AnnounceSize { inode: inode.id, end: end.map(|_| announced.1) };
         match self.ask_for_info(inode, state, operation, None) {
             Ok(_) => state.following.announced = state.following.announced.max(announced),
-            Err(error) if error.is_unsupported() => state.following.is_followed = false,
             Err(error) => tracing::debug!(inode = %inode.id, "a new size was not announced: {error}"),
         }
     }

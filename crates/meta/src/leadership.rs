@@ -28,8 +28,6 @@ use crate::volume::Settings;
 use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
-/// The first version whose `catena backup` sends [`Request::KeepForBackup`].
-const KEEP_FOR_BACKUP_PROTOCOL_VERSION: u16 = 8;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a standby holds a poll, in case it is about to lead. If thousands of clients were refused at
 /// once, their retries would delay its election.
@@ -231,20 +229,11 @@ impl Leadership {
         }
     }
 
-    async fn back_up(&self, term: &Arc<Term>, peer: &Peer, from: u64) -> Response {
-        // The previous release's command does not ask for this. It may be `fsck`, so it never counts as complete.
-        let keep_chunks = async |is_due: bool| {
-            if is_due && peer.protocol_version < KEEP_FOR_BACKUP_PROTOCOL_VERSION {
-                term.request(peer, Request::KeepForBackup { is_complete: false }).await?;
-            }
-            Ok::<_, Error>(())
-        };
-        keep_chunks(from == 0).await?;
+    async fn back_up(&self, term: &Arc<Term>, from: u64) -> Response {
         let epoch = term.with_volume(|volume| volume.latest_epoch());
         term.barrier().await?;
         let lineage_id = self.lineage_guard().lineage_id().await.ok().flatten().ok_or(Error::NotLeader)?;
         let Page { segments, next } = read_page(&self.role, from).await;
-        keep_chunks(next.is_none()).await?;
         let segments = segments.into_iter().map(Into::into).collect();
         Ok(Reply::Backup(BackupPage { lineage_id, epoch, segments, next }))
     }
@@ -322,7 +311,7 @@ impl Handler<Meta> for Leadership {
         }
         let _timer = self.metrics.time(&request);
         let response = match request {
-            Request::Backup { from } => self.back_up(&term, &peer, from).await,
+            Request::Backup { from } => self.back_up(&term, from).await,
             Request::Relay { route, write } => {
                 self.relay.pass_on(term.clone(), &peer.scope, route, write).await
             }

@@ -5,12 +5,9 @@ use std::io;
 use crate::error::malformed;
 
 /// Raised by one in each release that changes a message, the framing, or what a message means.
-pub const PROTOCOL_VERSION: u16 = 8;
+pub const PROTOCOL_VERSION: u16 = 9;
 /// The oldest version that this release talks to: the one before its own.
-pub const OLDEST_PROTOCOL_VERSION: u16 =
-    if PROTOCOL_VERSION > FIRST_CBOR_VERSION { PROTOCOL_VERSION - 1 } else { PROTOCOL_VERSION };
-/// Earlier versions had another encoding, and talked only to builds with identical messages.
-const FIRST_CBOR_VERSION: u16 = 6;
+pub const OLDEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION - 1;
 
 /// Fails, with advice for the operator, unless a peer's version is this release's, the one before or the one after.
 pub fn check_protocol_version(version: u16) -> io::Result<()> {

@@ -253,17 +253,10 @@ impl Reader for ProxyClient {
 
     fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
         let file = FileId { token: rand::random(), inode };
-        let opened = self.call(&Request::OpenWithKnownLoss(file), |reply, _| match reply {
+        let known_loss = self.call(&Request::OpenWithKnownLoss(file), |reply, _| match reply {
             Reply::KnownLoss(loss) => Ok(loss),
             _ => Err(unexpected_reply()),
-        });
-        let known_loss = match opened {
-            // The proxy is of an earlier release.
-            Err(error) if error.is_errno(Errno::OPNOTSUPP) => {
-                self.call(&Request::Open(file), |_, _| Ok(Serial::default()))
-            }
-            opened => opened,
-        }?;
+        })?;
         self.files.lock().insert(Handle(file.token), (file, known_loss));
         Ok(Handle(file.token))
     }

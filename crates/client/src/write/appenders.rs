@@ -85,10 +85,6 @@ impl Core {
 }
 
 fn tell_meta(inode: &Inode, state: &mut Guard<'_>, is_appender: bool) -> Result<()> {
-    match Guard::unlocked(state, || {
-        inode.session.call(Operation::SetAppender { inode: inode.id, is_appender })
-    }) {
-        Err(error) if !error.is_unsupported() => Err(error),
-        _ => Ok(()),
-    }
+    let operation = Operation::SetAppender { inode: inode.id, is_appender };
+    Guard::unlocked(state, || inode.session.call(operation)).map(drop)
 }

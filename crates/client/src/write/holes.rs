@@ -106,8 +106,7 @@ impl Core {
             match self.change_preallocation(inode, true, operation) {
                 Err(error) if error.is(meta::Error::NoSpace) && may_wait => {}
                 Err(error) if error.is(meta::Error::ByteQuota) && began.elapsed() < SPACE_RETURNS_WITHIN => {}
-                Err(error) if !error.is_unsupported() => return Err(error.for_open_file()),
-                _ => return Ok(()),
+                outcome => return outcome.map_err(crate::Error::for_open_file),
             }
             // Meta takes chunks that have not been published for holes.
             self.sync(inode, &mut inode.state.lock())?;
@@ -120,10 +119,7 @@ impl Core {
     fn deallocate(&self, inode: &Inode, range: &Range<u64>) -> Result<()> {
         let is_shown = inode.state.lock().attributes.preallocated_size > 0;
         let operation = Operation::Deallocate { inode: inode.id, bytes: range.clone() };
-        match self.change_preallocation(inode, is_shown, operation) {
-            Err(error) if !error.is_unsupported() => Err(error.for_open_file()),
-            _ => Ok(()),
-        }
+        self.change_preallocation(inode, is_shown, operation).map_err(crate::Error::for_open_file)
     }
 
     /// If the change can show in `stat`, gives up the names lease, so that the attributes are fetched again.

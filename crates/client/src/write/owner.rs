@@ -401,7 +401,7 @@ pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Uns
     inode.changed.notify_all();
     match (answer, state.owner_at(epoch).filter(|owner| owner.seals == seals)) {
         (Ok(Reply::WriteThrough), _) => return Ok(true),
-        (Err(error), Some(_)) if !error.is_unsupported() => return Err(error),
+        (Err(error), Some(_)) => return Err(error),
         (answer, Some(owner)) => {
             if let Ok(Reply::QuotaGrant(quota_grant)) = answer {
                 owner.quota_grant = quota_grant;

@@ -107,9 +107,6 @@ impl Inode {
 
     fn tell_of_writer(&self, state: &mut Guard<'_>, is_writer: bool, report: u64) -> Result<()> {
         let operation = Operation::SetWriter { inode: self.id, is_writer, report };
-        match Guard::unlocked(state, || self.session.call(operation)) {
-            Err(error) if !error.is_unsupported() => Err(error),
-            _ => Ok(()),
-        }
+        Guard::unlocked(state, || self.session.call(operation)).map(drop)
     }
 }

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use catena_types::{ClientId, FormatLevel, InodeId};
+use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, Lock, LockKind, MOUNT_BIT, Notice, Reply, Serial};
 
 use super::journal::Gate;
@@ -25,8 +25,6 @@ pub const LOCK_WAIT: Duration = Duration::from_secs(1);
 const MAX_FENCE_WAIT: Duration = LEASE_EXPIRES_AFTER.saturating_add(LOCK_WAIT);
 /// How long a call that will not wait for a lock waits for the holder to confirm that it still has it.
 const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
-/// The clients that know this format level also know [`Notice::QueryLocks`].
-const QUERIES_FROM: FormatLevel = FormatLevel(4);
 const MAX_LOCKS_PER_FILE: usize = 16_384;
 /// The most waits that one search for a deadlock follows. Linux follows ten.
 const MAX_WAITS_FOLLOWED: usize = 256;
@@ -144,7 +142,7 @@ impl Volume {
     fn await_confirmation(&mut self, waiter: &Waiter, inode: InodeId, holder: ClientId) -> Attempt {
         let can_answer = holder.0 & MOUNT_BIT != 0
             && !self.tree.is_expired(holder)
-            && self.sessions.get(&holder).is_some_and(|session| session.newest_level >= QUERIES_FROM);
+            && self.sessions.get(&holder).is_some();
         let has_answered = self.leases.confirmed_locks.is_some_and(|(client, locked, query)| {
             (client, locked) == (holder, inode) && query > waiter.arrived
         });

@@ -100,28 +100,6 @@ impl Service for Meta {
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Err(Error::NotLeader))
     }
-
-    fn downgrade(request: &Request, version: u16) -> Option<Request> {
-        match request {
-            _ if version >= 8 => None,
-            Request::JoinAsWitness { join, .. } => Some(Request::Join(join.clone())),
-            Request::CallAsWitness(call) => {
-                let mut call = call.clone();
-                if let Operation::Acquire { want, .. } = &mut call.operation {
-                    *want = match *want {
-                        Want::Cache => Want::Read,
-                        Want::StatusIfHeard => Want::Name,
-                        Want::WriteBack | Want::Map => Want::Own,
-                        known => known,
-                    };
-                }
-                Some(Request::Call(call))
-            }
-            // Such a server keeps no chunks, but its answer must still show whether it leads.
-            Request::KeepForBackup { .. } => Some(Request::Usage),
-            _ => None,
-        }
-    }
 }
 
 impl Elected for Meta {

@@ -89,35 +89,3 @@ fn an_unknown_header_is_answered_and_the_bytes_after_it_are_not_taken_for_reques
     assert_eq!(lane.receive::<Role>().unwrap_err().kind(), io::ErrorKind::Unsupported);
     assert_eq!(node.most_lanes_in_service.load(SeqCst), 0);
 }
-
-#[test]
-fn a_meta_server_of_protocol_7_is_asked_only_for_leases_that_it_knows() {
-    use crate::meta::{Call, Meta, Operation, Request, Serial, Want};
-    let acquire = |want| Call {
-        client: catena_types::ClientId(1),
-        join_serial: Serial(1),
-        sequence: 1,
-        oldest_in_flight: 1,
-        releases: Vec::new(),
-        operation: Operation::Acquire { inode: catena_types::InodeId(1), want, unsynced: Default::default() },
-        withdraw: false,
-    };
-    for (want, older) in [
-        (Want::Cache, Want::Read),
-        (Want::Map, Want::Own),
-        (Want::WriteBack, Want::Own),
-        (Want::StatusIfHeard, Want::Name),
-    ] {
-        let request = Request::CallAsWitness(acquire(want));
-        assert_eq!(Meta::downgrade(&request, 7), Some(Request::Call(acquire(older))));
-        assert_eq!(Meta::downgrade(&request, 8), None);
-    }
-}
-
-/// `Unsupported` would not do, because a standby answers that too. The caller could then never tell that it had
-/// reached the leader, and would go on asking the other servers.
-#[test]
-fn a_backup_asks_a_meta_server_of_protocol_7_something_that_only_a_leader_answers() {
-    use crate::meta::{Meta, Request};
-    assert_eq!(Meta::downgrade(&Request::KeepForBackup { is_complete: false }, 7), Some(Request::Usage));
-}

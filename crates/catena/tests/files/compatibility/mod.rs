@@ -2,10 +2,9 @@
 //!
 //! - `shapes.txt` has a line for every field and variant of every message, with its position, name and type.
 //! - `samples.txt` has the bytes of every variant of every message.
-//! - `cluster.tar.gz` has a drive, a manager's store, a meta store and a backup.
-//! - `cluster-level-1.tar.gz` has the same from an earlier release, and is never replaced.
+//! - `cluster-level-N.tar.gz` has a drive, a manager's store, a meta store and a backup, as a release wrote them at that level.
 //!
-//! `make record-release` replaces the first three. CONTRIBUTING.md says when, and has the rules for changing a message.
+//! `make record-release` replaces the messages, and adds its level's cluster. CONTRIBUTING.md says when, and has the rules for changing a message.
 
 mod messages;
 mod planted;

@@ -9,16 +9,13 @@ use std::time::Duration;
 
 use catena_client::{AttributeChanges, Client, ROOT, RenameMode, XattrMode};
 use catena_lab::{Goal, Kind, Options, ScratchLab};
-use catena_types::ClusterId;
+use catena_types::{ClusterId, FormatLevel};
 use catena_wire::{Authority, DAY, Expiry, Role};
 
 use super::recorded;
 use crate::cluster::*;
 use crate::model::list;
 
-const ARCHIVE: &str = "cluster.tar.gz";
-/// An earlier release wrote this one, at the first format level.
-const OLDEST_ARCHIVE: &str = "cluster-level-1.tar.gz";
 /// The file that holds the cluster's ID.
 const ID: &str = "cluster-id";
 /// The same files are written into each. The servers restart in between, so that the first are in the drive's index
@@ -101,10 +98,10 @@ fn check(cluster: &Cluster) {
     assert_same(&load(&client, "new"), &pattern(1, 100_000));
 }
 
-fn tar(archive: &str, directory: &Path, operation: &str, names: &[&str]) {
+fn tar(level: FormatLevel, directory: &Path, operation: &str, names: &[&str]) {
     let mut tar = Command::new("tar");
     tar.args([operation, "--gzip", "--sparse", "--no-same-owner", "--numeric-owner", "--file"])
-        .arg(recorded(archive));
+        .arg(recorded(&format!("cluster-level-{level}.tar.gz")));
     assert!(tar.args(names).current_dir(directory).status().unwrap().success());
 }
 
@@ -120,11 +117,11 @@ pub fn record() {
     cluster.down().unwrap();
     let id = Authority::open(&cluster.directory().credentials()).unwrap().cluster();
     fs::write(root.join(ID), id.0.to_string()).unwrap();
-    tar(ARCHIVE, root, "--create", &[ID, "backup", "data"]);
+    tar(FormatLevel::NEWEST, root, "--create", &[ID, "backup", "data"]);
 }
 
-fn unpack(archive: &str, root: &Path) -> anyhow::Result<()> {
-    tar(archive, root, "--extract", &[]);
+fn unpack(level: FormatLevel, root: &Path) -> anyhow::Result<()> {
+    tar(level, root, "--extract", &[]);
     let (id, credentials) = (fs::read_to_string(root.join(ID))?.parse()?, root.join("credentials"));
     let authority = Authority::create(&credentials, Some(ClusterId(id)))?;
     Ok(Role::ALL
@@ -146,17 +143,27 @@ fn restore(cluster: &Cluster, kind: Kind, arguments: &[&str]) {
 }
 
 #[test]
-fn the_last_releases_drive_stores_and_backup_are_read_correctly() {
-    start_and_restore(ARCHIVE);
+fn the_drive_stores_and_backup_of_level_1_are_read_correctly() {
+    start_and_restore(FormatLevel(1));
 }
 
 #[test]
-fn so_are_those_of_the_first_format_level() {
-    start_and_restore(OLDEST_ARCHIVE);
+fn the_drive_stores_and_backup_of_level_2_are_read_correctly() {
+    start_and_restore(FormatLevel(2));
 }
 
-fn start_and_restore(archive: &str) {
-    let unpack = |root: &Path| unpack(archive, root);
+#[test]
+fn the_drive_stores_and_backup_of_level_3_are_read_correctly() {
+    start_and_restore(FormatLevel(3));
+}
+
+#[test]
+fn the_drive_stores_and_backup_of_level_4_are_read_correctly() {
+    start_and_restore(FormatLevel(4));
+}
+
+fn start_and_restore(level: FormatLevel) {
+    let unpack = |root: &Path| unpack(level, root);
     let cluster = Cluster(ScratchLab::up_from(env!("CARGO_BIN_EXE_catena"), &options(), unpack).unwrap());
     check(&cluster);
     cluster.printed("fsck", &[]);
