@@ -251,13 +251,12 @@ def test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down(lab):
 @pytest.mark.parametrize(
     "case",
     [
-        pytest.param("hidden caller", marks=known_issue("waiting-callers-cannot-be-killed")),
         "dead serving process",
         "name that is cut within a character",
     ],
 )
 def test_a_read_can_be_killed_during_an_outage(lab, case):
-    lab.up(hidden_callers=case == "hidden caller")
+    lab.up()
     write_file(lab.path(1, "file"), bytes(MIB))
 
     def open_and_lose_the_cluster():

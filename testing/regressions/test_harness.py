@@ -33,9 +33,8 @@ def test_a_synced_file_outlives_its_host_and_a_server(lab):
     expect(found == b"checkpoint", f"another host reads {summary(found)}")
 
 
-@pytest.mark.parametrize("hidden_callers", [False, True])
-def test_calls_report_errors_hangs_and_signals(lab, hidden_callers):
-    lab.up(mounts=1, hidden_callers=hidden_callers)
+def test_calls_report_errors_hangs_and_signals(lab):
+    lab.up(mounts=1)
     write_file(lab.path(0, "secret"), b"root's")
     lab.path(0, "secret").chmod(0o600)
     assert isinstance(in_process(read_file, lab.path(0, "secret"), user=1000).outcome(), PermissionError)

@@ -85,9 +85,9 @@ def test_status_costs_meta_little_although_a_hot_file_is_deep_in_many_snapshots(
         expect(growth < 100, f"meta's memory has grown by {growth} MiB")
 
 
-def race_with_chmod(lab, call, modes=(0o755, 0o700), is_covered=False, hidden_callers=False):
+def race_with_chmod(lab, call, modes=(0o755, 0o700), is_covered=False):
     """Whether `call(descriptor)` ever works for a user after another host's `chmod` to the second mode."""
-    lab.up(hidden_callers=hidden_callers)
+    lab.up()
     here, there = lab.paths("directory")
     there.mkdir()
     write_file(there / "secret", b"secret")
@@ -151,11 +151,11 @@ def test_access_goes_by_the_new_mode_of_a_directory_that_may_still_be_searched(l
     expect(not race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755)), "access went by the old mode")
 
 
-def test_not_even_a_hidden_caller_is_refused_by_the_old_mode(lab):
+def test_no_caller_is_refused_by_the_old_mode(lab):
     def is_refused(directory):
         return not may_use(os.R_OK)(directory)
 
-    was_refused = race_with_chmod(lab, is_refused, (0o700, 0o755), hidden_callers=True)
+    was_refused = race_with_chmod(lab, is_refused, (0o700, 0o755))
     expect(not was_refused, "access went by the old mode")
 
 
@@ -286,7 +286,7 @@ def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys):
     )
 
 
-@pytest.mark.parametrize("way", ["the writer's host", "another host", "hidden", "python"])
+@pytest.mark.parametrize("way", ["the writer's host", "another host", "python"])
 def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
     def sync():
         if way == "python":
@@ -299,7 +299,7 @@ def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
             return client.open(f"/{name}", "rb").fsync()
         return os.fsync(os.open(path, os.O_RDONLY))
 
-    lab.up(hidden_callers=way == "hidden")
+    lab.up()
     # The owner, a member of the group, and anybody.
     writers = {"owner": (USER, 0, 0o444), "member": (0, USER, 0o664), "anybody": (0, 0, 0o666)}
     for name, (owner, group, mode) in {"reader": (0, 0, 0o644), **writers}.items():

@@ -240,9 +240,9 @@ def test_a_noappend_write_is_not_appended_because_its_thread_keeps_waking(lab):
 
 
 @pytest.mark.parametrize("grown_by", ["another host", "this host"])
-def test_a_hidden_noappend_write_at_a_size_that_the_kernel_has_passed_goes_there_or_fails(lab, grown_by):
+def test_a_noappend_write_at_a_size_that_the_kernel_has_passed_goes_there_or_fails(lab, grown_by):
     require_flags(RWF_NOAPPEND)
-    lab.up(hidden_callers=True)
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"old")
     appender = os.open(here, os.O_RDWR | os.O_APPEND)
@@ -255,23 +255,9 @@ def test_a_hidden_noappend_write_at_a_size_that_the_kernel_has_passed_goes_there
     expect(found == expected, f"{outcome!r} left {found}")
 
 
-def test_a_refusal_does_not_make_an_append_of_a_noappend_write_at_the_end(lab):
+def test_a_noappend_write_at_an_old_end_goes_there_or_fails(lab):
     require_flags(RWF_NOAPPEND)
-    lab.up(hidden_callers=True)
-    here, there = lab.paths("file")
-    write_file(there, b"head")
-    ours, theirs = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in (here, there))
-    os.write(theirs, b"more")
-    assert isinstance(attempt(os.pwritev, ours, [b"X"], 8, RWF_NOAPPEND), OSError)
-    os.write(theirs, b"last")
-    outcome, found = attempt(os.pwritev, ours, [b"X"], 8, RWF_NOAPPEND), read_file(there)
-    expect((outcome, found) == (1, b"headmoreXast"), f"{outcome!r} left {found}")
-
-
-@known_issue("noappend-write-is-appended")
-def test_a_hidden_noappend_write_at_an_old_end_goes_there_or_fails(lab):
-    require_flags(RWF_NOAPPEND)
-    lab.up(hidden_callers=True)
+    lab.up()
     here, there = lab.paths("file")
     write_file(here, b"head")
     appender = os.open(here, os.O_WRONLY | os.O_APPEND)
@@ -314,8 +300,8 @@ def test_an_asynchronous_write_at_an_old_end_goes_there_or_fails(lab, is_noappen
         expect(read_file(there) == b"Xheirs" + record, f"the repeated write gives {outcome!r}")
 
 
-def test_a_hidden_callers_long_asynchronous_append_is_stored_whole_or_not_at_all(lab):
-    lab.up(hidden_callers=True)
+def test_a_long_asynchronous_append_is_stored_whole_or_not_at_all(lab):
+    lab.up()
     record = b"r" * 17 * MIB
     for number in range(20):
         descriptor = os.open(path := lab.path(0, f"log-{number}"), os.O_RDWR | os.O_CREAT | os.O_DIRECT)
@@ -339,31 +325,6 @@ def record_of_two_parts(lab, is_late):
             libc.mmap(ctypes.c_void_p(address), MIB, mmap.PROT_READ, mmap.MAP_SHARED | MAP_FIXED, tail, 0)
         )
     return record
-
-
-def test_a_late_part_of_a_refused_append_is_not_stored_because_the_file_ends_at_its_offset(lab):
-    def append():
-        return AsyncIo(AsyncIo.WRITE, descriptor, record, 0, os.RWF_APPEND).wait()
-
-    def remembered_size():
-        status = (ctypes.c_uint64 * 32)()
-        checked(libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, status))
-        return status[5]
-
-    lab.up(mounts=3, hidden_callers=True)
-    here, there, _ = lab.paths("log")
-    descriptor, record = os.open(here, os.O_WRONLY | os.O_CREAT), record_of_two_parts(lab, True)
-    write_file(there, theirs := b"t" * 16 * MIB, 0)
-    lab.signal(signal.SIGSTOP, "mount-2")
-    ours = in_thread(append)
-    wait_until(
-        lambda: remembered_size() and not calls_in_progress(lab, "mount-0"), "the first part is refused"
-    )
-    lab.signal(signal.SIGCONT, "mount-2")
-    outcome, found = ours.outcome(), read_file(there)
-    expect(isinstance(outcome, InterruptedError) and found == theirs, f"{outcome!r} left {summary(found)}")
-    outcome, found = attempt(append), read_file(there)
-    expect(found == theirs + record[:], f"repeated, it gives {outcome!r} and leaves {summary(found)}")
 
 
 def test_a_write_after_one_that_is_known_to_be_no_append_does_not_give_eio(lab):
@@ -392,13 +353,14 @@ def test_a_write_after_one_that_is_known_to_be_no_append_does_not_give_eio(lab):
     "case",
     [
         "prompt",
-        "late",
-        "late, and followed",
-        pytest.param("late, after a stat", marks=known_issue("refused-long-append-leaves-a-part")),
+        *(
+            pytest.param(case, marks=known_issue("long-calls-are-split"))
+            for case in ("late", "late, and followed", "late, after a stat")
+        ),
     ],
 )
-def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, case):
-    lab.up(mounts=3, hidden_callers=True)
+def test_an_append_that_another_host_cuts_short_does_not_give_eintr(lab, case):
+    lab.up(mounts=3)
     (here, there, _), is_late = lab.paths("log"), "late" in case
     descriptor = os.open(here, (os.O_RDWR if "followed" in case else os.O_WRONLY) | os.O_CREAT | os.O_DIRECT)
     theirs = os.open(there, os.O_WRONLY | os.O_APPEND)
@@ -430,8 +392,8 @@ def test_a_hidden_append_that_another_host_cuts_short_does_not_give_eintr(lab, c
 
 
 @pytest.mark.parametrize("mode", [os.O_WRONLY, os.O_RDWR])
-def test_a_hidden_write_that_follows_a_full_request_can_be_repeated(lab, mode):
-    lab.up(hidden_callers=True)
+def test_a_write_that_follows_a_full_request_can_be_repeated(lab, mode):
+    lab.up()
     here, there = lab.paths("file")
     descriptor, piece = os.open(here, mode | os.O_CREAT), b"p" * 16 * MIB
     assert AsyncIo.write(descriptor, piece, 0).wait() == len(piece)
@@ -518,9 +480,9 @@ def test_a_32_bit_call_appends_unless_it_asks_not_to(lab, flags):
     expect((outcome, found) in allowed, f"{outcome!r} left {found}")
 
 
-@pytest.mark.parametrize("caller", ["O_APPEND", "RWF_APPEND", "hidden O_APPEND"])
+@pytest.mark.parametrize("caller", ["O_APPEND", "RWF_APPEND"])
 def test_a_long_asynchronous_append_to_a_shared_file_is_stored_in_order(lab, caller):
-    lab.up(hidden_callers="hidden" in caller)
+    lab.up()
     mode, flags = (os.O_APPEND, 0) if "O_APPEND" in caller else (0, os.RWF_APPEND)
     record = os.urandom(8 * CHUNK + 4)
     for number in range(5):
@@ -564,9 +526,9 @@ def test_each_part_of_a_long_vector_is_found_to_be_an_append(lab):
     expect(found == b"".join([b"theirs", *segments]), f"{outcome!r} left {summary(found)}")
 
 
-def test_a_hidden_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
+def test_a_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
     skip_without_noappend()
-    lab.up(hidden_callers=True)
+    lab.up()
     write_file(path := lab.path(0, "file"), b"head")
     outcome = attempt(os.pwritev, os.open(path, os.O_WRONLY | os.O_APPEND), [b"X"], 20 * MIB, RWF_NOAPPEND)
     found = read_file(path)
@@ -601,9 +563,8 @@ def write_through_ring(lab, descriptor, data, offset, flags, reused=None):
     return struct.unpack_from("8xi", queues, completions)[0]
 
 
-@pytest.mark.parametrize("hidden", [False, True])
-def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_reused(lab, hidden):
-    lab.up(hidden_callers=hidden)
+def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_reused(lab):
+    lab.up()
     here, there = lab.paths("file")
     near, far = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (here, there))
     # After a truncate, the mount cannot tell from the offset that the caller waits.
@@ -672,12 +633,12 @@ def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused
     [
         (100, 1),
         (20 * MIB, 1),
-        pytest.param(100, 9 * MIB, marks=known_issue("ring-repeats-a-refused-write", sometimes=True)),
+        (100, 9 * MIB),
     ],
 )
 def test_a_refused_write_through_a_ring_is_not_sent_again_and_again(lab, offset, length):
     require_flags(RWF_NOAPPEND)
-    lab.up(mounts=1, hidden_callers=True)
+    lab.up(mounts=1)
     path = lab.path(0, "file")
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
     outcome = write_through_ring(lab, descriptor, b"X" * length, offset, RWF_NOAPPEND)
@@ -714,25 +675,8 @@ def test_an_asynchronous_write_is_not_taken_for_a_later_append_of_the_same_bytes
     expect(found == (b"XheirsX" if outcome == 1 else b"theirsX"), f"{outcome!r} left {found}")
 
 
-@pytest.mark.parametrize("replacement", ["remount", "crash"])
-def test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed(lab, replacement):
-    lab.up(hidden_callers=True)
-    here, there = lab.paths("file")
-    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    write_file(there, b"theirs", 0)
-    lab.admin("quota", "--bytes", "24M")
-    # Nothing can hold the kernel up between an asynchronous write and its truncate. A synchronous one
-    # has none, so the test sends the same request itself.
-    assert 0 < os.write(descriptor, b"x" * 8 * CHUNK) < 8 * CHUNK
-    attempt(os.fsync, descriptor)
-    lab.catena("remount", lab.path(0)) if replacement == "remount" else lab.crash("mount-0")
-    libc.ftruncate(descriptor, 0)
-    expect(read_file(there, 0, 6) == b"theirs", "the truncate has erased the other host's bytes")
-
-
-@pytest.mark.parametrize("hidden", [False, True])
-def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size(lab, hidden):
-    lab.up(hidden_callers=hidden)
+def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size(lab):
+    lab.up()
     record = os.urandom(4 * CHUNK + 4)
     for number in range(5):
         here, there = lab.paths(f"file-{number}")
@@ -748,8 +692,8 @@ def test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_
         os.unlink(here)
 
 
-def test_a_hidden_callers_long_asynchronous_append_stays_whole_while_another_host_waits_to_append(lab):
-    lab.up(mounts=3, hidden_callers=True)
+def test_a_long_asynchronous_append_stays_whole_while_another_host_waits_to_append(lab):
+    lab.up(mounts=3)
     here, there, follower = lab.paths("log")
     descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     theirs, record = os.open(there, os.O_WRONLY | os.O_APPEND), b"r" * 33 * MIB
@@ -772,8 +716,8 @@ def test_a_hidden_callers_long_asynchronous_append_stays_whole_while_another_hos
     )
 
 
-def test_a_hidden_callers_repeated_long_append_is_stored_whole_after_the_file_has_shrunk(lab):
-    lab.up(hidden_callers=True)
+def test_a_repeated_long_append_is_stored_whole_after_the_file_has_shrunk(lab):
+    lab.up()
     here, there = lab.paths("log")
     write_file(here, b"a long first record")
     descriptor, record = os.open(here, os.O_WRONLY | os.O_DIRECT), os.urandom(33 * MIB)

@@ -305,8 +305,7 @@ def test_a_mapping_and_another_hosts_writes_both_make_progress(lab, use):
     expect(write_backs() <= 3 * writes * size // PAGE, f"{writes} writes took {write_backs()} write-backs")
 
 
-@pytest.mark.parametrize("hidden", [False, True])
-def test_a_write_back_breaks_no_file_lease(lab, hidden):
+def test_a_write_back_breaks_no_file_lease(lab):
     def store_under_a_lease():
         descriptor = opened(lab.path(0, "file"))
         os.ftruncate(descriptor, PAGE)
@@ -320,7 +319,7 @@ def test_a_write_back_breaks_no_file_lease(lab, hidden):
             mapping.sync()
         return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
 
-    lab.up(hidden_callers=hidden)
+    lab.up()
     outcome = in_process(store_under_a_lease).outcome()
     expect(outcome == fcntl.F_WRLCK, f"the holder of the lease ends with {outcome!r}")
 
@@ -494,8 +493,8 @@ def test_a_mapping_reaches_the_end_of_a_file_that_was_extended_during_its_read_a
     expect(outcomes == [None] * 4, f"loads from inside the files give {outcomes}")
 
 
-def test_a_hidden_caller_with_modified_pages_can_truncate_the_file_to_its_size(lab):
-    lab.up(hidden_callers=True)
+def test_a_caller_with_modified_pages_can_truncate_the_file_to_its_size(lab):
+    lab.up()
     ours, mapping, theirs = mapped_by_one_host(lab, "new")
     mapping.store(0, b"s" * 4 * PAGE)
     outcome = attempt(os.ftruncate, ours, 4 * PAGE, seconds=30)
@@ -610,10 +609,9 @@ def expect_no_passing_zeros(lab, zero):
     expect(watcher.result() is None, f"loads give write {watcher.result()}, zeros, and that write again")
 
 
-@pytest.mark.parametrize("is_hidden", [False, True])
 @pytest.mark.parametrize("call", ["punch", "truncate"])
-def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate(lab, call, is_hidden):
-    lab.up(hidden_callers=is_hidden)
+def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_truncate(lab, call):
+    lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
     if call == "punch":
         descriptor, hole = os.open(lab.path(0, "file"), os.O_WRONLY), (ctypes.c_long(8), ctypes.c_long(99))
@@ -642,8 +640,8 @@ def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_rel
 
 
 @SOMETIMES_ZEROES
-def test_a_mapping_keeps_what_another_host_writes_while_a_hidden_stat_waits_for_a_core(lab):
-    lab.up(mounts=3, hidden_callers=True)
+def test_a_mapping_keeps_what_another_host_writes_while_a_nice_stat_waits_for_a_core(lab):
+    lab.up(mounts=3)
     expect_no_zeros_when_found_shorter(lab, "fstat", niceness=19)
 
 
@@ -787,7 +785,7 @@ def skip_before_linux_6_16():
 def start_for(lab, caller):
     if caller != "visible":
         skip_before_linux_6_16()
-    lab.up(hidden_callers=caller == "hidden")
+    lab.up()
 
 
 def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=False, seconds=1):
@@ -818,15 +816,13 @@ def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
     read_slowly_into_a_mapping(lab, lambda: [os.close(os.open(here, os.O_RDONLY)), here.stat(), there.stat()])
 
 
-@pytest.mark.parametrize(
-    "caller, seconds", [("visible", 1), ("hidden", 1), ("asynchronous", 1), ("hidden", 7)]
-)
+@pytest.mark.parametrize("caller, seconds", [("visible", 1), ("asynchronous", 1), ("visible", 7)])
 def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller, seconds):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), caller, True, seconds)
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden", "asynchronous"])
+@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
 def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
@@ -842,8 +838,8 @@ def test_a_read_into_a_mapping_survives_although_its_caller_has_mapped_a_file_wi
     read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), may_be_refused=True)
 
 
-def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
-    lab.up(hidden_callers=True)
+def test_callers_that_store_and_read_do_not_hold_each_other_up(lab):
+    lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
 
     def work(worker):
@@ -858,8 +854,8 @@ def test_hidden_callers_that_store_and_read_do_not_hold_each_other_up(lab):
     expect(all(call.outcome(40) is None for call in calls), "the calls take for ever, or fail")
 
 
-def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
-    lab.up(hidden_callers=True)
+def test_a_stalled_read_outlasts_the_drop_of_another_file(lab):
+    lab.up()
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, MIB)
@@ -874,7 +870,7 @@ def test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file(lab):
 
 
 def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(lab):
-    start_for(lab, "hidden")
+    lab.up()
     here, there = lab.paths("array")
     write_file(lab.path(1, "source"), b"s" * PAGE)
     write_file(there, bytes(4 * PAGE))
@@ -893,9 +889,8 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
     expect(write.outcome() == b"new", f"after the write, a load gives {write.outcome()}")
 
 
-@known_issue("valid-calls-fail-with-no-fault", sometimes=True)  # The kernel may write the page back early.
-def test_a_hidden_callers_short_stalled_read_outlasts_an_msync_of_another_file(lab):
-    start_for(lab, "hidden")
+def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab):
+    lab.up()
     write_file(lab.path(1, "source"), b"s" * PAGE)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, PAGE)
@@ -981,9 +976,8 @@ def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
     expect(found == bytes(MIB), f"the file has {summary(found)}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab, caller):
-    start_for(lab, caller)
+def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab):
+    lab.up()
     here, there = lab.paths("array")
     ours, size = opened(here), 4 * PAGE
     theirs = opened(there)
@@ -1010,15 +1004,8 @@ def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab, caller):
             array.unmap()
 
 
-@pytest.mark.parametrize(
-    "caller",
-    [
-        "visible",
-        pytest.param("hidden", marks=known_issue("read-into-a-mapping-loses-the-bytes", sometimes=True)),
-    ],
-)
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
-    start_for(lab, caller)
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
+    lab.up()
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -1042,9 +1029,8 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, cal
     expect(read_file(lab.path(1, "array")) == data, "some of the bytes that were read are gone")
 
 
-@pytest.mark.parametrize("hidden", [False, True])
-def test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping(lab, hidden):
-    lab.up(hidden_callers=hidden)
+def test_a_punch_does_not_zero_another_hosts_later_write_in_a_mapping(lab):
+    lab.up()
     ours, theirs = map(opened, lab.paths("file"))
     os.pwrite(ours, b"." * PAGE, 0)
     mapping = Mapping(ours, PAGE)
@@ -1088,7 +1074,7 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
 )
 def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab, modified):
     last, size = modified * PAGE, (modified + 1) * PAGE
-    lab.up(mounts=3, hidden_callers=True)
+    lab.up(mounts=3)
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY | os.O_DIRECT), opened(lab.path(0, "array"))
     os.pwrite(target, b"o" * size, 0)

@@ -278,17 +278,9 @@ def errors_of_a_cycle(lab, hosts, one_file=False, before_the_last=lambda: None):
     return [getattr(outcome, "errno", outcome) for outcome in outcomes if outcome is not None]
 
 
-@pytest.mark.parametrize(
-    ("caller", "files"),
-    [
-        ("visible", "one"),
-        ("visible", "several"),
-        pytest.param("hidden", "several", marks=known_issue("lock-deadlocks-go-undetected")),
-        pytest.param("hidden", "one", marks=known_issue("lock-deadlocks-go-undetected")),
-    ],
-)
-def test_a_deadlock_of_fcntl_locks_is_detected(lab, caller, files):
-    lab.up(hidden_callers=caller == "hidden")
+@pytest.mark.parametrize("files", ["one", "several"])
+def test_a_deadlock_of_fcntl_locks_is_detected(lab, files):
+    lab.up()
     for hosts in ([0, 1], [0, 0], [0, 1, 0]):
         errors = errors_of_a_cycle(lab, hosts, files == "one")
         expect(errors == [errno.EDEADLK], f"on the hosts {hosts}, the locks give {errors}")
@@ -300,9 +292,8 @@ def test_a_deadlock_is_detected_by_a_new_meta_leader(lab):
     expect(errors == [errno.EDEADLK], f"the locks give {errors}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_threads_that_lock_unrelated_files_are_no_deadlock(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_threads_that_lock_unrelated_files_are_no_deadlock(lab):
+    lab.up()
     files = [[os.open(lab.path(host, name), os.O_RDWR | os.O_CREAT) for name in "ab"] for host in (0, 1)]
     for host in (0, 1):
         fcntl.lockf(files[host][host], fcntl.LOCK_EX)
@@ -327,9 +318,8 @@ def test_a_signal_does_not_interrupt_an_unlock(lab):
     expect(outcomes == [0] * 3, f"the unlocks return {outcomes}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_open_files_that_wait_for_each_other_are_no_deadlock(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_open_files_that_wait_for_each_other_are_no_deadlock(lab):
+    lab.up()
 
     def opened(host, name):
         return os.open(lab.path(host, name), os.O_RDWR | os.O_CREAT)

@@ -83,9 +83,8 @@ def test_a_bind_mount_on_a_file_outlasts_another_hosts_chmod_and_chown(lab, is_o
         expect(read_file(here) == b"own", "the bind mount is gone")
 
 
-@known_issue("chmod-removed-a-bind-mount", sometimes=True)
-def test_a_bind_mount_on_a_file_that_a_hidden_caller_has_just_touched_outlasts_a_chmod(lab):
-    lab.up(hidden_callers=True)
+def test_a_bind_mount_on_a_file_that_has_just_been_touched_outlasts_a_chmod(lab):
+    lab.up()
     here, there = lab.paths("config")
     write_file(there, b"shared")
     write_file(lab.scratch / "own", b"own")

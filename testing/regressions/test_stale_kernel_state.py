@@ -109,23 +109,14 @@ def test_a_mapping_that_was_only_read_works_again_after_a_partition(lab):
     expect(found == [b"new"] * 2, f"a load and a read give {found}")
 
 
-@pytest.mark.parametrize(
-    "caller, pages",
-    [
-        ("visible", 1),
-        ("visible", 16),
-        ("visible, after a rename", 16),
-        ("hidden", 3),
-        ("hidden", 1),
-    ],
-)
-def test_read_ahead_does_not_block_a_drop_of_pages(lab, caller, pages):
-    lab.up(hidden_callers=caller == "hidden")
+@pytest.mark.parametrize("is_renamed, pages", [(False, 1), (False, 3), (False, 16), (True, 16)])
+def test_read_ahead_does_not_block_a_drop_of_pages(lab, is_renamed, pages):
+    lab.up()
     here, there = lab.paths("file")
     size, advised, written = 1024 * MIB, [], []
     write_file(there, b"0", size - 1)
     mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
-    if "rename" in caller:  # The kernel then has the file's pages under two nodes.
+    if is_renamed:
         renamed = lab.paths("renamed")
         os.rename(there, there := renamed[1])
         Mapping(os.open(renamed[0], os.O_RDONLY), PAGE, writable=False).load(0, 1)
@@ -314,9 +305,9 @@ def test_reading_reaches_new_bytes_after_a_fault(lab, fault):
 
 
 @pytest.mark.parametrize("when", ["after a read", "at once"])
-@pytest.mark.parametrize("opened", ["to append", "directly", "empty", "by a hidden caller"])
+@pytest.mark.parametrize("opened", ["to append", "directly", "empty"])
 def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab, opened, when):
-    lab.up(hidden_callers="hidden" in opened)
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"" if opened == "empty" else b"a" * PAGE)
     descriptor = os.open(here, os.O_RDWR | {"to append": os.O_APPEND, "directly": os.O_DIRECT}.get(opened, 0))
@@ -414,14 +405,14 @@ def test_growth_is_followed_below_the_end_of_a_slice_that_was_lost(lab):
     expect(found == b"more", f"the new bytes read as {found}")
 
 
-@pytest.mark.parametrize("caller", ["hidden", "asynchronous"])
+@pytest.mark.parametrize("caller", ["synchronous", "asynchronous"])
 def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller):
     def write(descriptor, data, offset):
-        if caller == "hidden":
+        if caller == "synchronous":
             return checked(libc.pwrite(descriptor, data, len(data), offset))
         return AsyncIo.write(descriptor, data, offset).wait()
 
-    lab.up(mounts=3, hidden_callers=caller == "hidden")
+    lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"header")
     descriptors = [os.open(path, os.O_RDWR) for path in lab.paths("file")]
     assert [os.pread(descriptor, 6, 0) for descriptor in descriptors] == [b"header"] * 3
@@ -430,7 +421,7 @@ def test_hosts_that_follow_a_file_can_write_its_slices_in_any_order(lab, caller)
 
 
 @pytest.mark.parametrize("call", ["pwritev2", "io_submit"])
-def test_hidden_callers_that_follow_a_log_lose_none_of_their_flagged_appends(lab, call):
+def test_hosts_that_follow_a_log_lose_none_of_their_flagged_appends(lab, call):
     def append(host):
         descriptor = os.open(lab.path(host, "log"), os.O_RDWR)
         for number in range(150):
@@ -442,7 +433,7 @@ def test_hidden_callers_that_follow_a_log_lose_none_of_their_flagged_appends(lab
                     assert isinstance(outcome, InterruptedError), outcome
             time.sleep(random.random() / 100)
 
-    lab.up(mounts=3, hidden_callers=True)
+    lab.up(mounts=3)
     write_file(lab.path(0, "log"), b"")
     for appender in [in_thread(append, host) for host in range(3)]:
         appender.result(200)
@@ -719,9 +710,8 @@ def test_several_threads_can_open_a_renamed_file_in_a_moved_directory_beside_ren
         os.close(descriptor)
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_a_moved_working_directory_never_shows_its_old_place(lab):
+    lab.up()
     work_in_a_moved_directory(lab)
     expect(attempt(read_file, "../state") == b"finished", "../state is not the new parent's file")
     expect(attempt(os.getcwd) == str(lab.path(0, "finished/job")), "getcwd does not give the new path")
@@ -734,8 +724,8 @@ def test_a_moved_working_directory_never_shows_its_old_place(lab, caller):
     expect(attempt(os.getcwd) == str(lab.path(0, "a/b/renamed")), "getcwd does not give the newest path")
 
 
-def test_a_hidden_callers_dot_dot_is_right_after_the_new_path_has_been_used(lab):
-    lab.up(hidden_callers=True)
+def test_dot_dot_is_right_after_the_new_path_has_been_used(lab):
+    lab.up()
     work_in_a_moved_directory(lab)
     inside = os.open(lab.path(0, "finished/job"), os.O_RDONLY)
     expect(attempt(read_file, "../state") == b"finished", "../state is not the new parent's file")
@@ -746,8 +736,8 @@ def test_a_hidden_callers_dot_dot_is_right_after_the_new_path_has_been_used(lab)
     assert sorted(os.listdir("..")) == ["job", "state"]
 
 
-def test_hidden_callers_move_directories_while_another_host_moves_them_too(lab):
-    lab.up(hidden_callers=True)
+def test_a_host_moves_directories_while_another_host_moves_them_too(lab):
+    lab.up()
     for name in ("x/job", "y"):
         lab.path(1, name).mkdir(parents=True)
     os.chdir(lab.path(0, "x/job"))
@@ -970,14 +960,13 @@ def test_the_position_after_an_append_is_the_end_of_its_record(lab, access):
     [
         ("pwrite", os.O_RDWR),
         ("ftruncate", os.O_RDWR),
-        *(
-            pytest.param(*case, marks=known_issue("valid-calls-fail-with-no-fault"))
-            for case in [("pwrite", os.O_WRONLY), ("ftruncate", os.O_WRONLY), ("noappend", os.O_RDWR)]
-        ),
+        ("pwrite", os.O_WRONLY),
+        ("ftruncate", os.O_WRONLY),
+        ("noappend", os.O_RDWR),
     ],
 )
-def test_a_hidden_callers_valid_call_succeeds(lab, call, access):
-    lab.up(hidden_callers=True)
+def test_a_valid_call_at_an_outdated_size_succeeds(lab, call, access):
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a" * 100)
     descriptor = os.open(here, access | (os.O_APPEND if call == "noappend" else 0))
@@ -993,11 +982,11 @@ def test_a_hidden_callers_valid_call_succeeds(lab, call, access):
 
 
 @pytest.mark.parametrize("is_covered", [False, True])
-def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab, is_covered):
-    lab.up(hidden_callers=True)
+def test_a_host_can_empty_another_hosts_log_again_at_once(lab, is_covered):
+    lab.up()
     here = f"/proc/{os.getpid()}/fd/{os.open(lab.path(0, ''), os.O_PATH)}/log"
     log = os.open(lab.path(1, "log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    if is_covered:  # The mount then cannot take the kernel's inode lock.
+    if is_covered:
         lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
     for turn in range(10):
         os.write(log, b"record")
@@ -1006,10 +995,9 @@ def test_a_hidden_caller_can_empty_another_hosts_log_again_at_once(lab, is_cover
         assert os.fstat(log).st_size == 0
 
 
-def test_an_open_does_not_wait_after_a_hidden_caller_has_extended_the_file(lab):
-    lab.up(mounts=1, hidden_callers=True)
+def test_an_open_does_not_wait_after_a_truncate_has_extended_the_file(lab):
+    lab.up(mounts=1)
     directory = f"/proc/{os.getpid()}/fd/{os.open(lab.path(0, ''), os.O_PATH)}"
-    # The mount then cannot take the kernel's inode lock.
     lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
 
     def seconds_taken(path):
@@ -1022,9 +1010,8 @@ def test_an_open_does_not_wait_after_a_hidden_caller_has_extended_the_file(lab):
     expect(any(seconds_taken(f"{directory}/file-{turn}") < 0.9 for turn in range(20)), "every open waited")
 
 
-@known_issue("valid-calls-fail-with-no-fault")
-def test_a_hidden_caller_can_go_on_writing_a_log_that_another_host_has_emptied(lab):
-    lab.up(hidden_callers=True)
+def test_a_host_can_go_on_writing_a_log_that_another_host_has_emptied(lab):
+    lab.up()
     here, there = lab.paths("log")
     log = os.open(here, os.O_WRONLY | os.O_CREAT)
     os.write(log, b"first")
@@ -1062,9 +1049,8 @@ def test_a_store_over_another_hosts_synced_write_succeeds(lab):
         expect(outcome is None, f"msync gives {outcome!r}")
 
 
-@pytest.mark.parametrize("hidden", [False, True])
-def test_an_asynchronous_write_that_the_quota_refuses_truncates_nothing(lab, hidden):
-    lab.up(hidden_callers=hidden)
+def test_an_asynchronous_write_that_the_quota_refuses_truncates_nothing(lab):
+    lab.up()
     lab.admin("quota", "--volume", 0, "--bytes", "8M")
     here, there = lab.paths("file")
     descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
@@ -1087,9 +1073,8 @@ def test_a_file_can_be_shortened_after_a_write_was_refused(lab):
     expect(outcome is None, f"ftruncate gives {outcome!r}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab):
+    lab.up()
     os.mkfifo(lab.path(0, "fifo"))
     reader = os.open(lab.path(0, "fifo"), os.O_RDONLY | os.O_NONBLOCK)
     os.rename(lab.path(1, "fifo"), lab.path(1, "renamed"))
@@ -1105,9 +1090,8 @@ def test_a_fifo_keeps_its_reader_when_another_host_renames_it(lab, caller):
     expect(has_reader, "after a second rename, it has no reader")
 
 
-@known_issue("renamed-fifo-becomes-a-second-fifo")
 def test_a_fifo_keeps_its_reader_when_it_is_moved_out_of_a_busy_directory(lab):
-    lab.up(mounts=3, hidden_callers=True)
+    lab.up(mounts=3)
     lab.path(0, "old").mkdir()
     os.mkfifo(lab.path(0, "old/fifo"))
     os.open(lab.path(0, "old/fifo"), os.O_RDONLY | os.O_NONBLOCK)
@@ -1130,9 +1114,8 @@ def test_a_fifo_keeps_its_reader_when_it_is_moved_out_of_a_busy_directory(lab):
     expect(isinstance(writer.outcome(), int), f"opening it for writing gives {writer.outcome()!r}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_only_one_host_wins_the_rename_of_a_fifo(lab):
+    lab.up()
     together = threading.Barrier(2)
 
     def claim(host, name, delay):
@@ -1148,9 +1131,8 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab, caller):
         expect(sum(wins) == 1, f"the hosts' renames of {name} succeed: {wins}")
 
 
-@known_issue("sendfile-gives-zeros-past-the-end")
 def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read(lab):
-    lab.up(hidden_callers=True)
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a" * 5000)
     os.truncate(there, MIB)
@@ -1168,21 +1150,19 @@ def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read
 
 @pytest.mark.parametrize("offset, length", [(5000, 100), (5000, 20_000), (100_000, 100)])
 def test_sendfile_gives_nothing_past_the_end_of_a_file_that_another_host_has_shortened(lab, offset, length):
-    lab.up(hidden_callers=True)
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a" * MIB)
     ours = os.open(here, os.O_RDWR)
     os.truncate(there, 0)
-    # The refusal leaves the mount unsure whether the remembered size is too large or too small.
-    refusal = attempt(AsyncIo.write(ours, b"record", 0, os.RWF_APPEND).wait)
-    assert isinstance(refusal, InterruptedError), refusal
+    attempt(AsyncIo.write(ours, b"record", 0, os.RWF_APPEND).wait)
     write_file(there, b"b" * 5000, 0)
     found = sent(ours, offset, length)
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")
 
 
-def test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_truncate(lab):
-    lab.up(hidden_callers=True)
+def test_sendfile_gives_nothing_past_the_end_just_after_its_hosts_own_truncate(lab):
+    lab.up()
     for number in range(20):
         here, there = lab.paths(f"file-{number}")
         write_file(there, b"a" * 345)
@@ -1193,8 +1173,8 @@ def test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_tru
         expect(len(found) == 1500, f"from 1500 bytes before the end, sendfile gives {summary(found)}")
 
 
-def test_splice_gives_nothing_past_the_end_after_a_refused_append_and_writes_of_its_own_host(lab):
-    lab.up(hidden_callers=True)
+def test_splice_gives_nothing_past_the_end_after_an_append_and_writes_of_its_own_host(lab):
+    lab.up()
     zero_range = 0x10
     for number in range(10):
         here, there = lab.paths(f"file-{number}")
@@ -1302,9 +1282,8 @@ def test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core(lab):
     assert growing.result()[1] == 3
 
 
-@known_issue("hidden-caller-races-with-a-refusal-or-a-truncate", sometimes=True)
-def test_a_hidden_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size(lab):
-    lab.up(hidden_callers=True)
+def test_a_truncate_that_is_slow_to_wake_does_not_lower_the_remembered_size(lab):
+    lab.up()
     here, there = lab.paths("file")
     write_file(there, b"old")
     reader, writer = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
@@ -1355,16 +1334,9 @@ def test_reading_reaches_another_hosts_write_while_a_later_one_of_this_host_wait
 
 
 # On a busy machine, the own write may not have been answered in time.
-@known_issue("false-end-of-file-at-the-remembered-size", sometimes=True)
-def test_reading_without_roots_privileges_reaches_another_hosts_write_beside_an_unfinished_one(lab):
-    """The mount lacks only the privilege to open a file by its handle, which is how it checks a size."""
-    lab.up()
-    (point := lab.scratch / "unprivileged").mkdir()
-    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
-    limited = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
-    mount = lab.spawn(*limited, lab.binary, "mount", *cluster, "--cache-mib=64", point)
-    wait_until(lambda: "mounted on" in mount.output(), "the mount starts")
-    ours, theirs = (os.open(top / "file", os.O_RDWR | os.O_CREAT) for top in (point, lab.path(0)))
+def test_an_asynchronous_read_reaches_another_hosts_write_beside_an_unfinished_one(lab):
+    lab.up(mounts=3)
+    ours, theirs = (os.open(lab.path(host, "file"), os.O_RDWR | os.O_CREAT) for host in (2, 0))
     os.pwrite(theirs, b"old", 0)
     write_file(lab.path(1, "source"), bytes(PAGE))
     # The kernel counts a write only when it ends. This one stops after its first request, in a page fault.
@@ -1433,9 +1405,8 @@ def test_the_kernel_counts_a_link_that_overtakes_the_removal_of_the_first_name(l
     expect(status[4] == 1, f"the file has one name, and the kernel counts {status[4]}")
 
 
-@pytest.mark.parametrize("caller", ["visible", "hidden"])
-def test_renames_over_a_file_that_another_host_is_linking_succeed(lab, caller):
-    lab.up(hidden_callers=caller == "hidden")
+def test_renames_over_a_file_that_another_host_is_linking_succeed(lab):
+    lab.up()
     lab.path(0, "directory").mkdir()
     here, there = lab.paths("directory/latest")
     outcomes = []
@@ -1459,9 +1430,8 @@ def test_renames_over_a_file_that_another_host_is_linking_succeed(lab, caller):
     expect(not errors, f"{len(errors)} renames fail: {errors[:1]}")
 
 
-@pytest.mark.parametrize("hidden", [False, True])
-def test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter(lab, hidden):
-    lab.up(hidden_callers=hidden)
+def test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter(lab):
+    lab.up()
     size, core, step = 10 * PAGE, {random.choice(list(os.sched_getaffinity(0)))}, mmap.mmap(-1, 1)
 
     def spin(seconds):

@@ -61,9 +61,8 @@ def test_an_appender_is_told_once_of_appends_that_were_lost_before_its_open(lab)
         expect(outcome is None, f"a later call gives {outcome}")
 
 
-@pytest.mark.parametrize("hidden_callers", [False, True])
-def test_a_logs_other_writers_see_neither_an_error_nor_a_loss_when_one_dies(lab, hidden_callers):
-    lab.up(hidden_callers=hidden_callers)
+def test_a_logs_other_writers_see_neither_an_error_nor_a_loss_when_one_dies(lab):
+    lab.up()
     here, there = lab.paths("log")
     healthy, dying = os.open(there, os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.open(here, os.O_WRONLY)
     lab.catena("remount", lab.path(1))
@@ -390,11 +389,6 @@ def test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones(lab)
     expect(not split, f"another host's records lie inside the appends {split}")
 
 
-def test_a_hidden_callers_append_of_20_mib_is_stored_in_one_piece(lab):
-    lab.up(hidden_callers=True)
-    expect_whole_appends(*lab.paths("log"), 20 * MIB)
-
-
 def test_a_flagged_append_of_20_mib_is_stored_in_one_piece(lab):
     def append(descriptor, record):
         return os.pwritev(descriptor, [record], 0, os.RWF_APPEND)
@@ -403,8 +397,8 @@ def test_a_flagged_append_of_20_mib_is_stored_in_one_piece(lab):
     expect_whole_appends(*lab.paths("log"), 20 * MIB, append, flags=0)
 
 
-def test_a_hidden_callers_append_that_just_fills_a_request_lets_other_hosts_go_on(lab):
-    lab.up(hidden_callers=True)
+def test_an_append_that_just_fills_a_request_lets_other_hosts_go_on(lab):
+    lab.up()
     large, small = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
     os.write(large, bytes(16 * MIB))
     expect(attempt(os.write, small, b"x", seconds=30) == 1, "the append waits for a part that does not come")
@@ -461,8 +455,8 @@ def test_a_size_that_another_host_has_seen_outlives_the_writer(lab):
     expect(there.stat().st_size == 1000, f"the size has fallen from 1000 to {there.stat().st_size}")
 
 
-def test_a_hidden_append_leaves_no_hole_where_another_hosts_record_was_dropped(lab):
-    lab.up(hidden_callers=True)
+def test_a_flagged_append_leaves_no_hole_where_another_hosts_record_was_dropped(lab):
+    lab.up()
     here, there = lab.paths("log")
     write_file(here, b"first")
     ours = os.open(there, os.O_WRONLY)
@@ -525,7 +519,7 @@ def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
         expect(not has_happened, "the write gave EINTR, and its bytes are in the file")
 
 
-def test_a_hidden_callers_append_that_gives_eintr_at_sigterm_has_not_happened(lab):
+def test_an_append_that_gives_eintr_at_sigterm_has_not_happened(lab):
     def append(descriptor):
         """Returns the last record, if it gave `EINTR`. Python's own `pwritev` would hide that error."""
         number = 0
@@ -544,7 +538,7 @@ def test_a_hidden_callers_append_that_gives_eintr_at_sigterm_has_not_happened(la
                 log.write(b".")
                 time.sleep(0.002)
 
-    lab.up(hidden_callers=True)
+    lab.up()
     for turn in range(6):
         stopping, names = [], [f"log-{turn}-{number}" for number in range(16)]
         descriptors = [os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT) for name in names]

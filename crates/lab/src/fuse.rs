@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 
 use crate::poll;
-use crate::process::{find_program, without_descriptors};
+use crate::process::without_descriptors;
 
 pub(crate) struct Mounted {
     pub path: PathBuf,
@@ -25,12 +25,9 @@ pub(crate) struct Mounted {
 pub(crate) fn check_available() -> Result<()> {
     fs::File::options().read(true).write(true).open("/dev/fuse").context(
         "mounting needs FUSE, but /dev/fuse cannot be opened. Load the module with 'modprobe fuse', or \
-         start the container with '--device /dev/fuse --cap-add SYS_ADMIN'; '--mounts 0' does without",
+         start the container with '--privileged'; '--mounts 0' does without",
     )?;
-    ensure!(
-        rustix::process::geteuid().is_root() || find_program("fusermount3").is_some(),
-        "mounting needs root, or fusermount3 from Debian's package fuse3"
-    );
+    ensure!(rustix::process::geteuid().is_root(), "mounting needs root; '--mounts 0' does without");
     Ok(())
 }
 
@@ -56,7 +53,6 @@ pub(crate) fn answers(mount: &Path, limit: Duration) -> bool {
 impl Mounted {
     /// Fails every call that waits for the daemon, and takes the mount away even from those who use it.
     pub fn remove(&self) -> Result<()> {
-        // A forced unmount aborts the connection too, but only root may force one.
         let abort = format!("/sys/fs/fuse/connections/{}/abort", self.connection);
         // The number passes to another mount once this one has gone, but an open file stays with its connection.
         if let Ok(mut abort) = fs::File::options().write(true).open(abort)
@@ -64,16 +60,9 @@ impl Mounted {
         {
             let _ = abort.write_all(b"1");
         }
-        if unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {
-            return Ok(());
+        if let Err(error) = unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
+            ensure!(!self.is_mounted()?, "cannot unmount {}: {error}", self.path.display());
         }
-        let mut command = Command::new("fusermount3");
-        command.args(["-u", "-z"]).arg(&self.path).stdin(Stdio::null());
-        let reason = match without_descriptors(move || command.output()) {
-            Ok(output) => String::from_utf8_lossy(&output.stderr).into_owned(),
-            Err(error) => format!("it needs root or fusermount3: {error}"),
-        };
-        ensure!(!self.is_mounted()?, "cannot unmount {}: {}", self.path.display(), reason.trim());
         Ok(())
     }
 

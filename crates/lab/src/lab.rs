@@ -216,10 +216,7 @@ impl Lab {
         let mut command = launch::command(self, node);
         command.args(extra_flags);
         let log = self.directory.log(node);
-        let process = match node.kind {
-            Kind::Mount => Process::spawn_confined(command, &log, self.plan().confine_mounts),
-            _ => Process::spawn(command, &log),
-        };
+        let process = Process::spawn(command, &log);
         self.directory.save_process(node, &process.with_context(|| format!("cannot start {node}"))?)
     }
 

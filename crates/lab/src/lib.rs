@@ -3,7 +3,6 @@
 //! Each node is a process of its own, started from the production binary with production's flags. No
 //! supervisor runs beside them: a [`Lab`] is only a handle on a directory, and any number may be open.
 
-mod confinement;
 mod directory;
 mod drive_faults;
 mod etcd;
@@ -23,7 +22,6 @@ mod wait;
 
 use std::time::{Duration, Instant};
 
-pub use confinement::Confinement;
 pub use directory::Directory;
 pub use drive_faults::DriveFault;
 pub use kernel::kernel_is_at_least;

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Confinement, Kind, Node, sockets};
+use crate::{Kind, Node, sockets};
 
 pub(crate) const SUBNET_PREFIX: u32 = 20;
 const MAX_SERVERS: u16 = 2048;
@@ -63,13 +63,6 @@ pub struct Options {
     // journal/hedged-reads.md.
     #[arg(long, conflicts_with = "mounts")]
     pub chains_only: bool,
-    /// Run the mounts as in a container, where they cannot inspect the programs that call them. Needs root
-    /// [default: $CATENA_LAB_CONFINE_MOUNTS]
-    // Tests how a mount treats hidden callers; the gain was not measured. No reason for the default is
-    // recorded, but it needs root. Turn it on to test containers, as `make test-confined` does. See
-    // journal/ambiguous-writes.md.
-    #[arg(long, value_name = "HOW")]
-    pub confine_mounts: Option<Confinement>,
     /// Have the mounts answer `syncfs`, as `catena mount` does by default. While such a mount is paused, `sync` hangs
     /// for the whole machine [default: false]
     // Makes `syncfs` and `sync` save the mounts' writes; the gain was not measured. Off because a lab's
@@ -126,8 +119,6 @@ pub struct Plan {
     pub cache_mib: Option<u32>,
     pub flags: Vec<Flag>,
     #[serde(default)]
-    pub confine_mounts: Confinement,
-    #[serde(default)]
     pub syncfs: bool,
     /// How many servers the cluster was formed from.
     pub(crate) founders: u16,
@@ -138,11 +129,6 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Whether the mounts are sure to be allowed to inspect the processes that call them.
-    pub fn mounts_see_callers(&self) -> bool {
-        self.confine_mounts == Confinement::None && rustix::process::geteuid().is_root()
-    }
-
     pub(crate) fn new(options: &Options) -> Result<Self> {
         let servers = options.servers.unwrap_or(6);
         let (subnet, port) = vacant_addresses()?;
@@ -158,7 +144,6 @@ impl Plan {
             drive_gib: None,
             cache_mib: None,
             flags: Vec::new(),
-            confine_mounts: Confinement::from_environment()?,
             syncfs: false,
             founders: servers,
             subnet,
@@ -184,7 +169,6 @@ impl Plan {
             drive_gib: options.drive_gib.or(self.drive_gib),
             cache_mib: options.cache_mib.or(self.cache_mib),
             flags: if options.flags.is_empty() { self.flags.clone() } else { options.flags.clone() },
-            confine_mounts: options.confine_mounts.unwrap_or(self.confine_mounts),
             syncfs: options.syncfs.unwrap_or(self.syncfs),
             ..self.clone()
         };

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions, getpgid, kill_process, kill_process_group, setsid, waitpid};
 use serde::{Deserialize, Serialize};
 
-use crate::{Confinement, poll};
+use crate::poll;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Process {
@@ -34,18 +34,13 @@ struct Stat {
 
 impl Process {
     /// Starts `command` in a session of its own, with its output appended to `log`.
-    pub fn spawn(command: Command, log: &Path) -> Result<Self> {
-        Self::spawn_confined(command, log, Confinement::None)
-    }
-
-    pub fn spawn_confined(mut command: Command, log: &Path, confinement: Confinement) -> Result<Self> {
+    pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         // SAFETY: `setsid` is a single system call, which is safe between fork and exec.
         unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
         let log = log.to_owned();
         let id = without_descriptors(move || {
             let log = fs::File::options().create(true).append(true).open(log)?;
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            confinement.apply_to_children()?;
             let child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()));
             anyhow::Ok(child?.id())
         })?;

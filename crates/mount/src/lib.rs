@@ -22,6 +22,7 @@ mod kernel;
 mod link;
 mod memory;
 mod metrics;
+mod privileges;
 mod root;
 mod serving;
 pub mod snapshots;
@@ -32,6 +33,7 @@ mod workers;
 use std::path::PathBuf;
 
 pub use crate::fuse::{FILE_SYSTEM_TYPES, check_device, wanted_pages};
+pub use crate::privileges::check_privileges;
 use crate::supervisor::guard::{self, GUARD_VARIABLE};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 use crate::supervisor::succession::STAGE_VARIABLE;
@@ -104,6 +106,9 @@ pub struct Config {
 pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyhow::Result<()> {
     if let Ok(connection) = std::env::var(GUARD_VARIABLE) {
         return guard::run(&connection);
+    }
+    if !privileges::names_snapshot(&config.subdir) {
+        check_privileges()?;
     }
     match std::env::var(ROLE_VARIABLE) {
         Ok(role) => serving::run(config, settings.into(), &role),

@@ -24,7 +24,8 @@ use crate::calls::Calls;
 use crate::fuse::{Device, MappedNodes, reply_memory, slots};
 use crate::link::Link;
 use crate::memory::Memory;
-use crate::supervisor::protocol::{MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
+use crate::privileges::{check_privileges, proc_id};
+use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
 use crate::{Config, metrics, root};
@@ -131,6 +132,9 @@ impl Server {
         let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
+        if role == FIRST && !client.is_immutable(root) {
+            check_privileges()?;
+        }
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
@@ -299,10 +303,6 @@ fn serve_metrics(
     config.monitor.serve(identity, move |encoder| {
         measured.get().into_iter().for_each(|client| metrics::measure(&calls, client, encoder));
     })
-}
-
-fn proc_id() -> Option<u32> {
-    std::fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()
 }
 
 /// Interrupts the client's waits inside `work` once `limit` has passed.

@@ -121,13 +121,8 @@ fn play_rounds(
             directory.display()
         );
         let roots = lab.mounts().iter().map(|mount| mount.join(format!("chaos-{name}"))).collect();
-        let sees_callers = lab.plan().mounts_see_callers();
         let operator = Some(Operator { binary: binary.into(), lab: lab.directory().root().into() });
-        let script = Script {
-            sees_callers,
-            operator,
-            ..Script::new(roots, menu.spared(), random.random(), &config.load)
-        };
+        let script = Script { operator, ..Script::new(roots, menu.spared(), random.random(), &config.load) };
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
         let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
         fs::create_dir_all(&directory)?;

@@ -234,7 +234,7 @@ impl Stage {
         };
         let mount = |(root, index)| {
             let mapper = Arc::new(Mapper::start()?);
-            let access = Access::Mount { root, mapper, sees_callers: lab.plan().mounts_see_callers() };
+            let access = Access::Mount { root, mapper };
             Ok(Host {
                 name: format!("mount-{index}"),
                 access,

@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
 
 from .calls import in_thread, wait_until
@@ -27,10 +28,8 @@ class Lab:
         self.binary = scratch / "catena"
         self._forgotten = {}
 
-    # `hidden_callers` tests a mount as in a container; the gain was not measured. No reason for the default
-    # is recorded. Turn it on if the behaviour depends on that. See journal/ambiguous-writes.md.
-    def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64, hidden_callers=False):
-        """Starts a new cluster. With `hidden_callers`, the mounts see every caller as thread 0."""
+    def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64):
+        """Starts a new cluster."""
         sizes = [
             f"--servers={servers}",
             f"--drives={drives}",
@@ -38,7 +37,7 @@ class Lab:
             f"--cache-mib={cache_mib}",
         ]
         os.environ.setdefault("CATENA_SYNCFS", "true")  # the previous release would refuse a flag
-        self.do("up", *sizes, "--confine-mounts", "pid-namespace" if hidden_callers else "none", *options)
+        self.do("up", *sizes, *options)
         os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
 
     # Programs
@@ -73,6 +72,24 @@ class Lab:
     def spawn_python(self, program, *arguments, **options):
         """Starts a new interpreter, for a test of how a program that uses the package starts or exits."""
         return self.spawn(sys.executable, "-u", "-c", program, *arguments, **options)
+
+    def spawn_mount(self, point: Path, *flags: str, under: Sequence[str] = ()) -> Command:
+        """Starts a mount that is no node of the lab. `under` is a command that runs it, such as `unshare`."""
+        point.mkdir(exist_ok=True)
+        cluster = [
+            "--managers",
+            self.flag("meta-0", "--managers"),
+            "--credentials",
+            self.credentials("client"),
+        ]
+        return self.spawn(*under, self.binary, "mount", *cluster, "--cache-mib=64", *flags, point)
+
+    def mount(self, point: Path, *flags: str, under: Sequence[str] = ()) -> Command:
+        """As `spawn_mount`, and waits until it has mounted."""
+        mount = self.spawn_mount(point, *flags, under=under)
+        wait_until(lambda: mount.has_ended() or "mounted on" in mount.output(), "the mount starts")
+        assert not mount.has_ended(), mount.output()
+        return mount
 
     # Places
 

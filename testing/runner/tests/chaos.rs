@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use catena_lab::{Confinement, Options, ScratchLab};
+use catena_lab::{Options, ScratchLab};
 
 const CATENA_TEST: &str = env!("CARGO_BIN_EXE_catena-test");
 
@@ -47,10 +47,9 @@ fn eight_mounts_append_to_one_file_and_fill_another_in_slices() {
 }
 
 #[test]
-fn mounts_that_cannot_inspect_their_callers_lose_nothing() {
-    let confine_mounts = rustix::process::geteuid().is_root().then_some(Confinement::PidNamespace);
+fn mounts_that_append_overwrite_and_resize_together_lose_nothing() {
     chaos_on(
-        Options { mounts: Some(3), confine_mounts, ..Options::default() },
+        Options { mounts: Some(3), ..Options::default() },
         "--seconds=3 --overlap=0 --gibps=0 --workloads=append,slices,overwrite,resize,names",
     );
 }

@@ -17,8 +17,8 @@ const MIN_OPEN_FILES: u64 = 65_536;
 
 impl Findings {
     pub(super) fn fuse(&mut self) {
-        match catena_mount::check_device() {
-            Ok(()) => self.ok("fuse", "/dev/fuse can be opened"),
+        match catena_mount::check_device().and_then(|()| catena_mount::check_privileges()) {
+            Ok(()) => self.ok("fuse", "/dev/fuse can be opened, with the privileges that a mount needs"),
             Err(error) => self.problem("fuse", error),
         }
         let release = kernel_setting("kernel/osrelease").unwrap_or_default();

@@ -9,12 +9,6 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{LIMIT, MIB, await_call, eventually, exit_of, lab, open, shell};
 
-/// Without its caller's thread ID, a mount cannot tell a fatal signal from a harmless one.
-fn lacks_thread_ids(lab: &catena_lab::Lab) -> bool {
-    let has_them = lab.plan().confine_mounts != catena_lab::Confinement::PidNamespace;
-    crate::lacks(has_them, "a mount in its callers' PID namespace")
-}
-
 #[test]
 fn sigterm_saves_what_was_written_and_unmounts_despite_open_files() {
     let (lab, here, there) = lab();
@@ -38,9 +32,6 @@ fn unmounting_ends_the_process() {
 #[test]
 fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
     let (lab, here, there) = lab();
-    if lacks_thread_ids(&lab) {
-        return;
-    }
     fs::write(&there, vec![7; 4 * MIB]).unwrap();
     let servers = lab.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| lab.pause(server).unwrap());
@@ -66,9 +57,6 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
 #[test]
 fn a_process_whose_append_cannot_go_on_can_be_killed() {
     let (lab, here, there) = lab();
-    if lacks_thread_ids(&lab) {
-        return;
-    }
     let append = |path, record: &str| {
         let mut file = fs::OpenOptions::new().append(true).create(true).open(path).unwrap();
         file.write_all(record.as_bytes()).map(|()| file).unwrap()

@@ -1,7 +1,7 @@
 //! What the kernel's FUSE interface does to Catena's promises: each limit in `docs/semantics.md`, and
 //! each trap that the adapter avoids.
 
-mod hidden_callers;
+mod ambiguous_writes;
 mod lifecycle;
 mod listings;
 mod locks;
@@ -24,18 +24,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
-use catena_lab::{Confinement, Options, ScratchLab, poll};
+use catena_lab::{Options, ScratchLab, poll};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const MIB: usize = 1 << 20;
 
 /// A small cluster, and one file name as each of its two mounts spells it.
 fn lab() -> (ScratchLab, PathBuf, PathBuf) {
-    lab_with(None)
-}
-
-fn lab_with(confine_mounts: Option<Confinement>) -> (ScratchLab, PathBuf, PathBuf) {
-    let options = Options { servers: Some(3), drives: Some(1), confine_mounts, ..Options::default() };
+    let options = Options { servers: Some(3), drives: Some(1), ..Options::default() };
     let lab = ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap();
     let [here, there] = [0, 1].map(|index| lab.directory().mount(index).join("file"));
     (lab, here, there)

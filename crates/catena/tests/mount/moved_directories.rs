@@ -3,10 +3,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 
-use catena_lab::Confinement;
 use rustix::fs::{AtFlags, statat};
 
-use crate::{lab, lacks, shell};
+use crate::{lab, shell};
 
 #[test]
 fn a_directory_that_another_host_moved_can_be_moved_again_and_stays_usable_where_it_is_open() {
@@ -34,10 +33,7 @@ fn a_working_directory_follows_a_move_that_its_own_host_made() {
 
 #[test]
 fn a_working_directory_follows_another_hosts_rename_once_its_new_name_is_looked_up() {
-    let (lab, here, there) = lab();
-    if lacks(lab.plan().confine_mounts != Confinement::PidNamespace, "callers in the mount's PID namespace") {
-        return;
-    }
+    let (_lab, here, there) = lab();
     let script = format!(
         r#"mkdir -p "$1/a/inner" && cd "$1/a/inner" && mv "{0}/a" "{0}/b" && test -d "$1/b" && env pwd -P"#,
         there.display()

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use catena_client::{Client, Config, ROOT};
-use catena_lab::{Confinement, Kind, Options, ScratchLab};
+use catena_lab::{Kind, Options, ScratchLab};
 use catena_wire::meta::VolumeId;
 use catena_wire::{Authority, DAY, Expiry, Role, Scope, Volumes};
 use rustix::fs::{Gid, Mode, Timespec, Timestamps, UTIME_NOW, Uid, XattrFlags, fchmod, fchown, futimens};
@@ -207,8 +207,7 @@ fn a_capability_still_stands_in_for_ownership() {
     assert_eq!(try_chmod(), Ok(()));
     assert_eq!(as_nobody(CapabilitySet::CHOWN, || fchown(&held, Some(Uid::from_raw(1)), None)), Ok(()));
     chown(&there, Some(2), None).unwrap();
-    let is_hidden = lab.plan().confine_mounts == Confinement::PidNamespace;
-    assert_eq!(try_chmod(), if is_hidden { Err(Errno::PERM) } else { Ok(()) });
+    assert_eq!(try_chmod(), Ok(()));
 }
 
 #[test]

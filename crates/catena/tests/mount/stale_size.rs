@@ -7,7 +7,6 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use catena_lab::kernel_is_at_least;
-use catena_lab::{Confinement, Lab};
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
@@ -30,17 +29,6 @@ pub fn open_to_write(path: &Path, flags: i32) -> File {
 pub fn open_either_way(path: &Path, flags: i32, may_read: bool) -> File {
     let mut options = OpenOptions::new();
     options.read(may_read).write(true).create(true).truncate(false).custom_flags(flags).open(path).unwrap()
-}
-
-fn sees_callers(lab: &Lab) -> bool {
-    lab.plan().confine_mounts == Confinement::None
-}
-
-/// Makes a call that returns a negated error number. A mount that cannot see its caller may refuse it once.
-fn retried(lab: &Lab, mut call: impl FnMut() -> i64) -> i64 {
-    Some(call())
-        .filter(|&outcome| sees_callers(lab) || outcome != -i64::from(libc::EINTR))
-        .unwrap_or_else(call)
 }
 
 /// `pwritev2` with `RWF_APPEND`. Returns the length, or a negated error number.
@@ -103,13 +91,11 @@ fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
 
 #[test]
 fn an_append_asked_of_one_call_goes_to_the_true_end() {
-    let (lab, here, there) = lab();
+    let (_lab, here, there) = lab();
     for may_read in [false, true] {
         fs::write(&here, "").unwrap();
         let [near, far] = [&here, &there].map(|path| open_either_way(path, 0, may_read));
-        let append = |file, bytes: &[u8]| {
-            assert_eq!(retried(&lab, || flagged_append(file, bytes)), bytes.len() as i64)
-        };
+        let append = |file, bytes: &[u8]| assert_eq!(flagged_append(file, bytes), bytes.len() as i64);
         near.write_all_at(b"1", 0).unwrap();
         for (file, record) in [(&far, b"22"), (&near, b"33"), (&near, b"44"), (&far, b"55")] {
             append(file, record);
@@ -133,7 +119,7 @@ fn ring_write(file: &File, bytes: &'static [u8], offset: u64, flags: i32) -> squ
 
 #[test]
 fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_place() {
-    let (lab, here, there) = lab();
+    let (_lab, here, there) = lab();
     let has_rings =
         !lacks(IoUring::new(8).is_ok() && kernel_is_at_least(6, 10), "io_uring of Linux 6.10, in part");
     let ways = [(false, false), (true, false), (false, has_rings), (true, has_rings)];
@@ -143,13 +129,11 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
         let near = open_either_way(&here, flags, may_read);
         let far = open(&there);
         let mut ring = by_ring.then(|| IoUring::new(8).unwrap());
-        let mut write = |bytes: &'static [u8], offset, flags| {
-            retried(&lab, || match &mut ring {
-                Some(ring) => i64::from(through(ring, ring_write(&near, bytes, offset, flags))),
-                None => {
-                    with_flags(flags, AIO_WRITE, &near, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
-                }
-            })
+        let mut write = |bytes: &'static [u8], offset, flags| match &mut ring {
+            Some(ring) => i64::from(through(ring, ring_write(&near, bytes, offset, flags))),
+            None => {
+                with_flags(flags, AIO_WRITE, &near, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
+            }
         };
         far.write_all_at(b"theirs", 0).unwrap();
         assert_eq!(write(b"T", 0, 0), 1);
@@ -223,30 +207,26 @@ fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it
 /// After another host's `chmod` the kernel has two nodes for the file, and a size for each.
 #[test]
 fn an_append_asked_of_one_call_ignores_the_size_of_either_node() {
-    let (lab, here, there) = lab();
+    let (_lab, here, there) = lab();
     let older = open_to_write(&here, 0);
     fs::set_permissions(&there, fs::Permissions::from_mode(0o660)).unwrap();
     let newer = open_to_write(&here, 0);
     newer.write_all_at(b"1", 0).unwrap();
     for (file, record) in [(&older, b"22"), (&newer, b"33"), (&older, b"44")] {
-        assert_eq!(retried(&lab, || flagged_append(file, record)), 2);
+        assert_eq!(flagged_append(file, record), 2);
     }
     assert_eq!(fs::read(&there).unwrap(), b"1223344");
 }
 
 #[test]
 fn one_call_can_ask_not_to_append() {
-    let (lab, here, there) = lab();
+    let (_lab, here, there) = lab();
     let appender = OpenOptions::new().append(true).create(true).open(&here).unwrap();
     (&appender).write_all(b"ours ").unwrap();
     let overwrite = |bytes: &[u8], offset| {
         let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
         rustix::io::pwritev2(&appender, &[IoSlice::new(bytes)], offset, flags)
     };
-    if !sees_callers(&lab) {
-        assert_eq!(overwrite(b"O", 0), Err(rustix::io::Errno::OPNOTSUPP));
-        return assert_eq!(fs::read(&there).unwrap(), b"ours ");
-    }
     if lacks(kernel_is_at_least(6, 9), "Linux 6.9") {
         return;
     }
@@ -261,20 +241,15 @@ fn an_asynchronous_call_that_asks_not_to_append_is_not_appended() {
     if lacks(kernel_is_at_least(6, 9), "Linux 6.9") {
         return;
     }
-    let (lab, here, there) = lab();
-    // Past the end, and at the size that the kernel remembers, where a hidden caller's request is that of an append.
-    for offset in [20, 4].into_iter().take(if sees_callers(&lab) { 2 } else { 1 }) {
+    let (_lab, here, there) = lab();
+    // Past the end, and at the size that the kernel remembers, where the request is that of an append.
+    for offset in [20, 4] {
         fs::write(&here, "ours").unwrap();
         let (appender, mut bytes) = (OpenOptions::new().append(true).open(&here).unwrap(), *b"X");
         open(&there).write_all_at(b"theirs", 4).unwrap();
         let outcome = with_flags(libc::RWF_NOAPPEND, AIO_WRITE, &appender, bytes.as_mut_ptr(), 1, offset);
         let found = fs::read(&there).unwrap().iter().position(|&byte| byte == b'X');
-        let expected = if sees_callers(&lab) {
-            (1, Some(offset as usize))
-        } else {
-            (-i64::from(libc::EOPNOTSUPP), None)
-        };
-        assert_eq!((outcome, found), expected);
+        assert_eq!((outcome, found), (1, Some(offset as usize)));
     }
 }
 

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use catena_lab::{Confinement, Kind, Lab};
+use catena_lab::{Kind, Lab};
 
 use crate::page_cache::{map, peek};
 use crate::permissions::{chmod, readable_amid_writes};
 use crate::stale_size::{AIO_WRITE, flagged_append, open_to_write, with_flags};
-use crate::{MIB, eventually, lab, lab_with, lacks, open, shell};
+use crate::{MIB, eventually, lab, lacks, open, shell};
 
 /// Two mounts, of which the first has its serving process replaced.
 struct Hosts<'lab> {
@@ -56,11 +56,11 @@ fn a_successor_knows_what_the_kernel_has_cached() {
 }
 
 #[test]
-fn an_upgrade_refuses_nothing_to_hidden_callers_or_to_mappings_in_use() {
+fn an_upgrade_refuses_nothing_to_writers_or_to_mappings_in_use() {
     if !is_root() {
         return;
     }
-    let (lab, ..) = lab_with(Some(Confinement::PidNamespace));
+    let (lab, ..) = lab();
     let hosts = &Hosts { lab: &lab, is_planned: true };
     overwrites_between_earlier_sizes_are_not_refused(hosts);
     two_hosts_go_on_storing_to_one_page(hosts);
@@ -133,10 +133,7 @@ fn a_stale_size_is_not_obeyed(hosts: &Hosts) {
         with_flags(0, AIO_WRITE, &failed, std::ptr::null_mut(), 4096, MIB as u64),
         -i64::from(libc::EFAULT)
     );
-    let is_refused = flagged_append(&flagged, b"ours") == -i64::from(libc::EINTR);
-    if is_refused && !hosts.lab.plan().mounts_see_callers() {
-        flagged_append(&flagged, b"ours");
-    }
+    assert_eq!(flagged_append(&flagged, b"ours"), 4);
     assert_eq!(plain.write(b"ours").unwrap(), 4);
     assert_eq!(rustix::io::pwrite(&flagged, b"O", 0), Ok(1));
     let found = paths.map(|[_, there]| fs::read_to_string(there).unwrap());

@@ -4,6 +4,7 @@
 //! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
 //! comes here whatever size the kernel believes the file to have. Snapshots are the exception: see [`immutable`].
 
+mod admission;
 mod allocate;
 mod attributes;
 mod copy;
@@ -197,6 +198,7 @@ impl Adapter {
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
+        self.admit(&request)?;
         self.check_permissions(node, &request)?;
         let turn = self.await_turn(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {

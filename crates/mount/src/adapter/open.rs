@@ -21,7 +21,7 @@ impl Adapter {
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
         // The kernel starts over, and its lookup gets either a new node or the node that has the pages.
-        let is_retry = self.retries.take(header.pid, node) || self.nodes.may_have_failed_move(header.pid);
+        let is_retry = self.retries.take(header.pid) || self.nodes.may_have_failed_move(header.pid);
         if self.files.may_have_stale_permissions(node, header.uid) {
             return Err(self.retries.request(header.pid, None));
         }

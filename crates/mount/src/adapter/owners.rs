@@ -55,7 +55,6 @@ impl Adapter {
         let is_by_stranger = AttributeChanges { clear_set_id: None, ..changes }
             == AttributeChanges::default()
             && SetIdRule::Write.apply(present.kind, present.permissions).is_none()
-            && !caller::is_in_other_namespace(header.pid)
             && !self.may_write(node, header);
         // In this order, so that an `open` at this moment either is seen, or waits.
         if is_by_stranger && self.files.note_stranger(node) && self.client.is_open(InodeId(header.node)) {
@@ -65,7 +64,7 @@ impl Adapter {
     }
 }
 
-/// Linux's rules. A caller whose `rights` are hidden has no capability, and may be in any group.
+/// Linux's rules. A caller whose `rights` are unknown has no capability, and may be in any group.
 fn check(
     user: u32,
     rights: Option<Rights>,

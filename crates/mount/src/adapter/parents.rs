@@ -33,9 +33,8 @@ pub struct LastDirectories {
 }
 
 impl LastDirectories {
-    /// Threads outside the mount's PID namespace look alike, and so are left out.
     pub fn note_getattr(&self, thread: u32, node: u64, found: &Attributes, parent: Option<InodeId>) {
-        if found.kind == Kind::Directory && !caller::is_in_other_namespace(thread) {
+        if found.kind == Kind::Directory {
             let mut threads = self.nodes.lock();
             if threads.len() >= MAX_THREADS {
                 threads.clear();

@@ -66,7 +66,7 @@ impl Adapter {
         let allows = |needed| is_allowed(header, (present, changed_at), needed);
         // A directory that may be searched may be only on the way to the inode in question.
         let may_pass = || kind == Kind::Directory && allows(SEARCH);
-        if header.uid == 0 || caller::is_in_other_namespace(header.pid) || may_pass() {
+        if header.uid == 0 || may_pass() {
             return Ok(());
         }
         match self.inspections.run(header, move || caller::system_call(header.pid)) {

@@ -1,4 +1,4 @@
-//! Inspects the thread behind a request through `/proc`. Threads outside the mount's PID namespace cannot be inspected.
+//! Inspects the thread behind a request through `/proc`.
 //!
 //! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, while it waits for its
 //! asynchronous writes. And any caller can make its `maps`, `mem` and `fdinfo` wait for ever. So these files are read
@@ -7,7 +7,6 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
-use std::sync::Once;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -88,7 +87,7 @@ pub fn is_in_other_namespace(thread: u32) -> bool {
     thread == 0
 }
 
-/// Whether the thread has exited. A hidden thread has not.
+/// Whether the thread has exited.
 pub fn is_gone(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
 }
@@ -216,7 +215,7 @@ pub fn system_call_if_prompt(thread: u32) -> Poll<Option<SystemCall>> {
 fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
     let (mut first_run_time, mut pause) = (None, MIN_POLL_INTERVAL);
     for _ in 0..polls {
-        match read(thread, "syscall").inspect_err(|error| warn_if_hidden(thread, error)) {
+        match read(thread, "syscall") {
             Ok(line) if line.starts_with("running") => {}
             line => return Poll::Ready(line.ok().and_then(|line| parse_call(&line))),
         }
@@ -242,19 +241,6 @@ pub fn is_only_thread(thread: u32) -> bool {
 pub fn has_runnable_sibling(thread: u32) -> bool {
     let mut siblings = std::fs::read_dir(directory(thread).join("task")).into_iter().flatten().flatten();
     siblings.any(|sibling| ThreadState::of(&sibling.path()) == ThreadState::Runnable)
-}
-
-fn warn_if_hidden(thread: u32, error: &io::Error) {
-    static WARNED: Once = Once::new();
-    if is_in_other_namespace(thread) || error.kind() == io::ErrorKind::PermissionDenied {
-        WARNED.call_once(|| {
-            tracing::warn!(
-                "this mount cannot inspect its callers, so a write or ftruncate that could destroy another host's \
-                 data fails with EINTR and must be repeated; to avoid that, run the mount in the host's PID \
-                 namespace with CAP_SYS_PTRACE"
-            );
-        });
-    }
 }
 
 fn parse_call(line: &str) -> Option<SystemCall> {

@@ -1,4 +1,4 @@
-//! Mounting and unmounting: by system call where that is allowed, otherwise through `fusermount3`.
+//! Mounting and unmounting. Only a mount of a snapshot can lack the privilege, and then goes through `fusermount3`.
 
 use std::ffi::CString;
 use std::fs::OpenOptions;

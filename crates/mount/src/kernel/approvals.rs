@@ -97,7 +97,7 @@ impl Approvals {
         change: impl FnOnce(Requester) -> catena_client::Result<()>,
     ) -> Result<()> {
         let mut requester = Requester::user(uid);
-        // The kernel repeats a call only once. Another call can end a watch, and hidden callers all have one thread ID.
+        // The kernel repeats a call only once. Another call can end a watch.
         let may_be_repeated = self.refused_threads.lock().remove(&thread)
             || dentries.iter().any(|dentry| self.watches.lock().contains_key(dentry));
         requester.expects_last_link =

@@ -14,7 +14,6 @@ use catena_client::Interrupt;
 use parking_lot::Mutex;
 
 use crate::fuse::abi::InHeader;
-use crate::fuse::caller;
 
 /// Half of the queue of a mount that the last release made.
 const MAX_WAITING: usize = 128;
@@ -62,7 +61,7 @@ fn end_read_ahead(waiting: &mut BTreeMap<u64, Waiting>) {
     waiting.retain(|_, read| {
         let later = counts.entry(read.thread).or_default();
         *later -= 1;
-        let has_gone_on = *later > MAX_REORDERED && !caller::is_in_other_namespace(read.thread);
+        let has_gone_on = *later > MAX_REORDERED;
         let is_read_ahead = has_gone_on || !may_be_one_folio(&read.bytes);
         if is_read_ahead {
             read.interrupt.raise();

@@ -736,10 +736,6 @@ mod tests {
         assert_eq!(look_up(b'b', 1), 7);
         let second = look_up(b'b', 2);
         assert_ne!(second, 7);
-        // Hidden threads look alike, so the GETATTR of one says nothing about another.
-        assert_eq!(look_up(b'b', 0), second);
-        nodes.note_getattr(FILE, second, 0);
-        assert_ne!(look_up(b'c', 0), second);
     }
 
     #[test]

@@ -6,8 +6,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::fuse::caller;
-
 /// A node's recovery record must have room for this many names of the greatest length.
 const MAX_THREADS: usize = 224;
 
@@ -18,8 +16,7 @@ pub struct Renamers(Vec<Found>);
 #[derive(Serialize, Deserialize)]
 struct Found {
     name: Box<[u8]>,
-    /// `None` stands for any thread: it is used for those outside the mount's PID namespace, which look alike, and for
-    /// those beyond `MAX_THREADS`.
+    /// `None` stands for any thread: it is used for those beyond `MAX_THREADS`.
     threads: Vec<Option<u32>>,
 }
 
@@ -34,8 +31,7 @@ impl Renamers {
         if self.names_found_by(thread).next().is_some() {
             return;
         }
-        let can_be_told_apart = !caller::is_in_other_namespace(thread) && self.len() < MAX_THREADS;
-        let thread = can_be_told_apart.then_some(thread);
+        let thread = (self.len() < MAX_THREADS).then_some(thread);
         match self.0.iter_mut().find(|found| *found.name == *name) {
             Some(found) => found.threads.push(thread),
             None => self.0.push(Found { name: name.into(), threads: vec![thread] }),

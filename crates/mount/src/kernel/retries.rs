@@ -12,8 +12,6 @@ use super::records::{RETRY, Records, Saved};
 
 /// How long a repeated `open` is expected. It may also never come, if its lookup fails.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-/// FUSE gives this ID to every thread outside the mount's PID namespace.
-const ANY_HIDDEN_THREAD: u32 = 0;
 
 /// The repeated opens that are expected. Each is [saved](super::records).
 pub struct Retries {
@@ -51,16 +49,12 @@ impl Retries {
         Errno::STALE
     }
 
-    /// Whether the `open` of `node` that `thread` is making now may be a repeated one. Threads outside the PID
-    /// namespace all have ID 0, so their record is removed only when the `open` names the expected node.
-    pub fn take(&self, thread: u32, node: u64) -> bool {
+    /// Whether the `open` that `thread` is making now may be a repeated one.
+    pub fn take(&self, thread: u32) -> bool {
         let mut retries = self.expected.lock();
         retries.retain(|retry| retry.since.elapsed() < RETRY_TIMEOUT);
         let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
-        let is_this_call = |retry: &Retry| {
-            retry.thread == thread && (thread != ANY_HIDDEN_THREAD || retry.expected_node == Some(node))
-        };
-        retries.retain(|retry| !is_this_call(retry));
+        retries.retain(|retry| retry.thread != thread);
         may_be_repeated
     }
 }

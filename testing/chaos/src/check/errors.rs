@@ -88,7 +88,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
             _ => is_buffered || is_log && change.writes(),
         }
     };
-    // A hidden caller's `ftruncate` of a file that is empty already does nothing.
+    // An `ftruncate` of a file that is empty already may do nothing.
     let is_emptied = |after, before| {
         let answered = || on_file().filter(|it| it.answered());
         let written = answered().filter(|it| it.writes() && it.start > after).map(|it| it.end).min();

@@ -52,8 +52,6 @@ pub struct Script {
     pub seed: u64,
     pub workloads: Vec<String>,
     pub has_twins: bool,
-    /// The mounts can inspect their callers, so no call is ambiguous, and `EINTR` is an error like any other.
-    pub sees_callers: bool,
     /// Some mounts may run the previous release.
     #[serde(default)]
     pub has_old_mounts: bool,
@@ -64,16 +62,7 @@ pub struct Script {
 impl Script {
     pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
         let (workloads, has_twins) = (load.workloads.clone(), load.python.is_some());
-        Self {
-            roots,
-            spared,
-            seed,
-            workloads,
-            has_twins,
-            sees_callers: false,
-            has_old_mounts: false,
-            operator: None,
-        }
+        Self { roots, spared, seed, workloads, has_twins, has_old_mounts: false, operator: None }
     }
 
     pub fn chosen(&self) -> Vec<&'static Workload> {
@@ -87,10 +76,7 @@ impl Script {
         let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
         for (mount, root) in (0..).zip(&self.roots) {
             let mapper = Mapper::start()?;
-            hosts.insert(
-                mount,
-                Box::new(Mounted { root: root.clone(), mapper, sees_callers: self.sees_callers }),
-            );
+            hosts.insert(mount, Box::new(Mounted { root: root.clone(), mapper }));
             if self.has_twins && !audit {
                 let root = format!("/{}", root.file_name().unwrap_or_default().display());
                 hosts.insert(

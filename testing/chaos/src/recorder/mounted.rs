@@ -20,22 +20,15 @@ pub struct Mounted {
     pub root: PathBuf,
     /// The process for the mount's mappings.
     pub mapper: Mapper,
-    pub sees_callers: bool,
 }
 
 struct Opened {
     descriptor: OwnedFd,
     mode: Mode,
     mapping: Option<Mapping>,
-    sees_callers: bool,
 }
 
 impl Opened {
-    /// Only a mount that cannot inspect its callers may ask for a call to be repeated.
-    fn retried<T>(&self, mut call: impl FnMut() -> Result<T>) -> Result<T> {
-        if self.sees_callers { call() } else { io::retry_on_intr(call) }
-    }
-
     /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
     /// Within a file of fixed size, zeros are an answer and a failure is an error: a program would get `SIGBUS`.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
@@ -67,7 +60,7 @@ impl Host for Mounted {
             Err(Errno::NODEV) if !catena_lab::kernel_is_at_least(6, 6) => None,
             mapping => mapping?,
         };
-        Ok(Box::new(Opened { descriptor, mode, mapping, sees_callers: self.sees_callers }))
+        Ok(Box::new(Opened { descriptor, mode, mapping }))
     }
 
     fn lstat(&self, path: &str) -> Result<Status> {
@@ -116,15 +109,13 @@ impl Descriptor for Opened {
         if let Some(mapping) = &self.mapping {
             return mapping.store(offset, bytes).map(|()| Reply::Done).map_err(|error| errno(&error));
         }
-        self.retried(|| io::pwrite(&self.descriptor, bytes, offset)).map(|count| written(bytes, count))
+        io::pwrite(&self.descriptor, bytes, offset).map(|count| written(bytes, count))
     }
 
     fn append(&self, bytes: &[u8]) -> Result<Reply> {
         let count = match self.mode.access {
             Access::Append => io::write(&self.descriptor, bytes),
-            _ => self.retried(|| {
-                io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)
-            }),
+            _ => io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND),
         };
         count.map(|count| written(bytes, count))
     }
@@ -138,12 +129,12 @@ impl Descriptor for Opened {
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
-        self.retried(|| fs::ftruncate(&self.descriptor, size))
+        fs::ftruncate(&self.descriptor, size)
     }
 
     fn punch(&self, offset: u64, length: u64) -> Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.retried(|| fs::fallocate(&self.descriptor, flags, offset, length))
+        fs::fallocate(&self.descriptor, flags, offset, length)
     }
 
     fn sync(&self, data_only: bool) -> Result<()> {

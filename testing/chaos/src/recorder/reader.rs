@@ -77,7 +77,7 @@ impl Reader {
         } else {
             std::env::set_current_dir(root)?
         }
-        let host = Mounted { root: PathBuf::new(), mapper, sees_callers: false };
+        let host = Mounted { root: PathBuf::new(), mapper };
         let hosts = BTreeMap::from([(self.mount, Box::new(host) as Box<dyn Host>)]);
         let next_id = (FIRST_READER_ID + self.number() * IDS_PER_READER).into();
         let mut recorder =

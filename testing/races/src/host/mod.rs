@@ -35,7 +35,7 @@ pub struct Host {
 /// How a host reaches the cluster.
 pub enum Access {
     Library(Client),
-    Mount { root: PathBuf, mapper: Arc<Mapper>, sees_callers: bool },
+    Mount { root: PathBuf, mapper: Arc<Mapper> },
     Package(Interpreter),
 }
 
@@ -44,8 +44,8 @@ impl Host {
     pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
         Ok(match &self.access {
             Access::Library(client) => Box::new(library::Directory::enter(client, name, new)?),
-            Access::Mount { root, mapper, sees_callers } => {
-                Box::new(mounted::Directory::enter(root.join(name), mapper.clone(), *sees_callers, new)?)
+            Access::Mount { root, mapper } => {
+                Box::new(mounted::Directory::enter(root.join(name), mapper.clone(), new)?)
             }
             Access::Package(interpreter) => Box::new(package::Directory::enter(interpreter, name, new)?),
         })

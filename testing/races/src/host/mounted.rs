@@ -19,7 +19,6 @@ use crate::history::{Cell, Opening, PERMISSIONS};
 pub struct Directory {
     path: PathBuf,
     mapper: Arc<Mapper>,
-    sees_callers: bool,
 }
 
 struct Descriptor {
@@ -28,8 +27,6 @@ struct Descriptor {
     inode: u64,
     mapper: Arc<Mapper>,
     mapping: OnceCell<Mapping>,
-    /// Only a mount that cannot inspect its callers may ask for a write to be repeated.
-    sees_callers: bool,
 }
 
 fn status(metadata: fs::Metadata) -> Status {
@@ -47,11 +44,11 @@ fn whole(written: usize, bytes: &[u8]) -> Result<()> {
 }
 
 impl Directory {
-    pub fn enter(path: PathBuf, mapper: Arc<Mapper>, sees_callers: bool, new: bool) -> Result<Self> {
+    pub fn enter(path: PathBuf, mapper: Arc<Mapper>, new: bool) -> Result<Self> {
         if new {
             fs::create_dir(&path)?;
         }
-        Ok(Self { path, mapper, sees_callers })
+        Ok(Self { path, mapper })
     }
 }
 
@@ -72,7 +69,6 @@ impl Folder for Directory {
             file: file.into(),
             inode,
             mapper: self.mapper.clone(),
-            sees_callers: self.sees_callers,
             mapping: OnceCell::new(),
         }))
     }
@@ -129,8 +125,7 @@ impl File for Descriptor {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        let write = || rustix::io::pwrite(&self.file, bytes, offset);
-        whole(if self.sees_callers { write() } else { rustix::io::retry_on_intr(write) }?, bytes)
+        whole(rustix::io::pwrite(&self.file, bytes, offset)?, bytes)
     }
 
     fn append(&self, bytes: &[u8], _asks_where: bool) -> Result<Option<u64>> {

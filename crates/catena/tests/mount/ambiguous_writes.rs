@@ -1,41 +1,32 @@
-//! A mount that cannot inspect its callers, as in a container, must still never destroy another host's bytes.
+//! Writes and truncates whose requests look alike must never destroy another host's bytes.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use catena_lab::{Confinement, Kind, Lab};
 use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
 
 use crate::stale_size::{AIO_WRITE, flagged_append, open_either_way, open_to_write, with_flags};
-use crate::{MIB, lab_with, lacks, open};
+use crate::{MIB, lab, open};
 
-const REFUSED: i64 = -(libc::EINTR as i64);
-
-/// Runs `check` once for each way of hiding callers, with one file's name on two mounts.
-fn when_hidden(check: impl Fn(&Lab, &Path, &Path)) {
-    if lacks(rustix::process::geteuid().is_root(), "root") {
-        return;
-    }
-    for confinement in [Confinement::PidNamespace, Confinement::NoPtrace] {
-        let (lab, here, there) = lab_with(Some(confinement));
-        check(&lab, &here, &there);
-    }
+/// Runs `check` with one file's name on two mounts.
+fn on_two_hosts(check: impl Fn(&Path, &Path)) {
+    let (_lab, here, there) = lab();
+    check(&here, &there);
 }
 
 #[test]
-fn flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once() {
-    when_hidden(|lab, here, there| {
+fn flagged_appends_from_two_hosts_all_land() {
+    on_two_hosts(|here, there| {
         let (near, far) = (open_to_write(here, 0), open_to_write(there, 0));
         assert_eq!(flagged_append(&far, b"first,"), 6);
-        assert_eq!([flagged_append(&near, b"second,"), flagged_append(&near, b"second,")], [REFUSED, 7]);
+        assert_eq!(flagged_append(&near, b"second,"), 7);
         let record = |host, index| format!("{host}-{index},");
         std::thread::scope(|scope| {
             for (host, file) in [&near, &far].into_iter().enumerate() {
                 scope.spawn(move || {
                     for index in 0..50 {
-                        while flagged_append(file, record(host, index).as_bytes()) == REFUSED {}
+                        assert!(flagged_append(file, record(host, index).as_bytes()) > 0);
                     }
                 });
             }
@@ -43,14 +34,12 @@ fn flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once() {
         let found = fs::read_to_string(there).unwrap();
         assert!(found.starts_with("first,second,") && found.matches(',').count() == 102, "{found}");
         assert!((0..100).all(|index| found.contains(&record(index % 2, index / 2))), "{found}");
-        let log = fs::read_to_string(lab.directory().log(Kind::Mount.node(0))).unwrap();
-        assert_eq!(log.matches("cannot inspect its callers").count(), 1);
     });
 }
 
 #[test]
 fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
-    when_hidden(|_, here, there| {
+    on_two_hosts(|here, there| {
         let cases = [(false, &[7; 8192][..]), (true, &[7; 8192]), (false, b"ab")];
         for (may_read, (has_allocated, theirs)) in
             [false, true].into_iter().flat_map(|may_read| cases.map(|case| (may_read, case)))
@@ -79,16 +68,15 @@ fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
 /// The kernel cuts it in two, and the second part is not at any size that the file has had.
 #[test]
 fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
-    when_hidden(|_, here, there| {
+    on_two_hosts(|here, there| {
         fs::write(here, "").unwrap();
         let (near, theirs, mut ours) =
             (open_to_write(here, libc::O_DIRECT), vec![1; 18 * MIB], vec![2; 17 * MIB]);
         fs::write(there, &theirs).unwrap();
         let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
-        assert!(fs::read(there).unwrap() == theirs);
-        assert_eq!(outcome, REFUSED);
+        assert_eq!(outcome, ours.len() as i64);
+        assert!(fs::read(there).unwrap() == [&theirs[..], &ours].concat());
 
-        // If its host follows the size, the append need not be refused.
         fs::write(here, "").unwrap();
         let near = open_either_way(here, libc::O_DIRECT, true);
         fs::write(there, &theirs).unwrap();
@@ -106,7 +94,7 @@ fn a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk(
         |far| far.set_len(0).unwrap(),
         |far| far.set_len(3).unwrap(),
     ];
-    when_hidden(|_, here, there| {
+    on_two_hosts(|here, there| {
         let ways = [(false, false), (true, false), (false, true), (true, true)];
         for ((is_asynchronous, may_read), change) in
             ways.into_iter().flat_map(|way| changes.map(|change| (way, change)))
@@ -119,67 +107,44 @@ fn a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk(
                 true => with_flags(libc::RWF_APPEND, AIO_WRITE, &near, record.as_mut_ptr(), 3, 0),
                 false => flagged_append(&near, &record),
             };
-            let mut outcome = append();
-            // A host that follows the size knows of growth.
-            if outcome == REFUSED || !may_read || before.len() < 4 {
-                assert_eq!((outcome, fs::read(there).unwrap()), (REFUSED, before.clone()));
-                outcome = append();
-            }
+            let outcome = append();
             assert_eq!((outcome, fs::read(there).unwrap()), (3, [&before[..], b"rec"].concat()));
         }
     });
 }
 
 #[test]
-fn a_plain_write_at_the_old_end_of_a_file_that_has_shrunk_is_refused_once_and_stays_in_place() {
-    when_hidden(|_, here, there| {
+fn a_plain_write_at_the_old_end_of_a_file_that_has_shrunk_stays_in_place() {
+    on_two_hosts(|here, there| {
         fs::write(here, "head").unwrap();
         let near = open(here);
         open(there).set_len(1).unwrap();
-        assert_eq!([(); 2].map(|()| rustix::io::pwrite(&near, b"x", 4)), [Err(Errno::INTR), Ok(1)]);
+        assert_eq!(rustix::io::pwrite(&near, b"x", 4), Ok(1));
         assert_eq!(fs::read(there).unwrap(), b"h\0\0\0x");
         assert_eq!(near.metadata().unwrap().len(), 5);
     });
 }
 
 #[test]
-fn a_refused_long_append_leaves_no_part_past_the_end() {
-    when_hidden(|_, here, there| {
-        fs::write(here, "").unwrap();
-        let (near, mut ours) = (open_to_write(here, libc::O_DIRECT), vec![2; 17 * MIB]);
-        fs::write(there, "theirs").unwrap();
-        let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
-        assert_eq!((outcome, fs::metadata(there).unwrap().len()), (REFUSED, 6));
-    });
-}
-
-/// A descriptor that may read follows the size, so its append is refused only once the file has shrunk.
-#[test]
-fn a_long_append_through_a_descriptor_that_may_read_is_whole_or_leaves_no_part() {
-    when_hidden(|_, here, there| {
+fn a_long_append_through_a_descriptor_that_may_read_is_whole() {
+    on_two_hosts(|here, there| {
         for has_shrunk in [false, true] {
             fs::write(here, if has_shrunk { "a longer record" } else { "" }).unwrap();
             let (near, mut ours) = (open_either_way(here, libc::O_DIRECT, true), vec![2; 17 * MIB]);
             fs::write(there, "theirs").unwrap();
             let outcome =
                 with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
-            assert!(outcome == ours.len() as i64 || has_shrunk && outcome == REFUSED, "{outcome}");
-            let stored = if outcome == REFUSED { &[][..] } else { &ours };
-            assert!(fs::read(there).unwrap() == [b"theirs", stored].concat(), "{outcome}");
+            assert_eq!(outcome, ours.len() as i64);
+            assert!(fs::read(there).unwrap() == [b"theirs", &ours[..]].concat(), "{outcome}");
         }
     });
 }
 
-/// These calls do not try again, as many C programs would not. The exception is the write at the size that its host
-/// last saw, which the kernel sends just as it would an append.
+/// These calls do not try again, as many C programs would not.
 #[test]
-fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
+fn ordinary_writers_meet_no_refusal() {
     let check = |here: &Path, there: &Path, may_read: bool| {
         let write = |file: &File, value, offset: usize| {
-            if (value, offset) == (1, 0) {
-                let outcome = rustix::io::pwrite(file, &[value; 1000], 0);
-                assert!(outcome == Err(Errno::INTR) || (may_read && outcome == Ok(1000)), "{outcome:?}");
-            }
             assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
         };
         let ranks = [here, there].map(|path| open_either_way(path, 0, may_read));
@@ -196,7 +161,7 @@ fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
         }
         ranks.iter().for_each(|rank| rustix::fs::ftruncate(rank, 20 * MIB as u64).unwrap());
     };
-    when_hidden(|_, here, there| {
+    on_two_hosts(|here, there| {
         check(here, there, false);
         check(&here.with_extension("followed"), &there.with_extension("followed"), true);
         // A checkpoint replaces another of the same size.
@@ -209,17 +174,17 @@ fn ordinary_writers_meet_no_refusal_but_at_an_outdated_end() {
     });
 }
 
-/// The mount does not read the arguments of 32-bit system calls, so such a caller is hidden in any mount.
+/// The mount does not read the arguments of 32-bit system calls, so it asks for the call again.
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn a_32_bit_append_overwrites_nothing() {
     use std::os::fd::AsRawFd;
 
     const PWRITEV2: i32 = 379;
-    if lacks(Path::new("/proc/sys/abi/vsyscall32").exists(), "a kernel that runs 32-bit programs") {
+    if crate::lacks(Path::new("/proc/sys/abi/vsyscall32").exists(), "a kernel that runs 32-bit programs") {
         return;
     }
-    let (_lab, here, there) = crate::lab();
+    let (_lab, here, there) = lab();
     let near = open_to_write(&here, 0);
     fs::write(&there, "theirs ").unwrap();
     // SAFETY: the new page holds one 32-bit `iovec` and the four bytes that it names, which the kernel only reads.
@@ -237,6 +202,6 @@ fn a_32_bit_append_overwrites_nothing() {
         );
         i64::from(outcome)
     };
-    assert_eq!([append(), append()], [REFUSED, 4]);
+    assert_eq!([append(), append()], [-i64::from(libc::EINTR), 4]);
     assert_eq!(fs::read(&there).unwrap(), b"theirs ours");
 }

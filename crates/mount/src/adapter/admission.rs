@@ -1,0 +1,47 @@
+//! Refuses *hidden callers*: processes outside the mount's PID namespace, which the kernel reports as thread 0.
+//!
+//! The mount could neither tell such callers apart nor inspect them, and so would have to guess what their calls mean.
+//! No other module meets one, except on a mount of a snapshot, or in a request that only finishes what a visible caller began.
+
+use rustix::io::{Errno, Result};
+
+use super::{Adapter, is_warning_due, is_write_back};
+use crate::fuse::Request;
+use crate::fuse::abi::{LockIn, opcode::*};
+use crate::kernel::nodes::ROOT_NODE;
+
+const HIDDEN_THREAD: u32 = 0;
+
+impl Adapter {
+    /// Call first, for every request.
+    pub(super) fn admit(&self, request: &Request) -> Result<()> {
+        if request.header.pid != HIDDEN_THREAD || needs_no_caller(request)? || self.is_of_snapshot() {
+            return Ok(());
+        }
+        if is_warning_due() {
+            tracing::warn!(
+                "calls of user {} fail with EACCES, because the calling process is outside this mount's PID \
+                 namespace; run the mount in the host's PID namespace",
+                request.header.uid
+            );
+        }
+        Err(Errno::ACCESS)
+    }
+
+    fn is_of_snapshot(&self) -> bool {
+        let root = self.nodes.inode(ROOT_NODE);
+        // The client knows that only of an inode that it has cached.
+        self.client.getattr(root).is_ok() && self.client.is_immutable(root)
+    }
+}
+
+/// The kernel sends these requests on its own account, or from whichever process last had a file open.
+fn needs_no_caller(request: &Request) -> Result<bool> {
+    let mut arguments = request.arguments.clone();
+    Ok(match request.header.opcode {
+        FORGET | BATCH_FORGET | RELEASE | RELEASEDIR | FLUSH | FSYNC | SYNCFS | DESTROY => true,
+        WRITE => is_write_back(&arguments.take()?),
+        SETLK | SETLKW => arguments.take::<LockIn>()?.lock.kind == libc::F_UNLCK,
+        _ => false,
+    })
+}
