@@ -140,7 +140,10 @@ fn main() -> ExitCode {
     if is_node {
         abort_on_panic();
     }
-    let Err(error) = run(command, &settings) else { return ExitCode::SUCCESS };
+    let error = match run(command, &settings) {
+        Ok(code) => return code,
+        Err(error) => error,
+    };
     if !catena_mount::report_to_supervisor(&error) {
         logging.report_failure(&error);
         notify::failed(&error);
@@ -202,12 +205,12 @@ impl Arguments {
     }
 }
 
-fn run(command: Command, settings: &Settings) -> Result<()> {
-    match command {
+fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
+    let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
         Command::Snapshot(command) => snapshot::run(&command),
-        Command::Status(options) => status::run(&options),
+        Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),
         Command::Fsck(options) => fsck::run(&options),
@@ -241,7 +244,8 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
             clap_complete::generate(shell, &mut Arguments::command(), "catena", &mut script);
             terminal::say(String::from_utf8(script)?)
         }
-    }
+    };
+    outcome.map(|()| ExitCode::SUCCESS)
 }
 
 /// The text of `--version`: the protocol versions, which decide whether two releases work together, and the stored

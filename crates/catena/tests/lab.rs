@@ -43,7 +43,11 @@ impl Script {
     }
 
     fn status(&self) -> Value {
-        serde_json::from_str(&self.run("status DIR --json")).unwrap()
+        let output = self.attempt("status DIR --json");
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let is_served = ["healthy", "warning", "degraded"].iter().any(|&health| status["health"] == health);
+        assert_eq!(output.status.success(), is_served, "{status:#}");
+        status
     }
 
     fn await_health(&self, health: &str) {
@@ -172,7 +176,9 @@ fn wait_returns_only_once_a_wiped_server_holds_everything() {
     script.run("lab kill DIR storage-0");
     script.await_health("unavailable");
     assert_eq!(script.status()["files_at_risk"]["paths"], serde_json::json!(["/weights"]));
-    let text = script.run("status DIR");
+    let output = script.attempt("status DIR");
+    assert_eq!(output.status.code(), Some(7));
+    let text = String::from_utf8(output.stdout).unwrap();
     assert!(text.contains("UNAVAILABLE") && text.contains("/weights"), "{text}");
 }
 

@@ -9,6 +9,7 @@ mod expiries;
 mod hot_files;
 mod leadership;
 mod metrics;
+mod node_conditions;
 mod page;
 mod partitioned_hosts;
 pub mod planner;

@@ -1,6 +1,7 @@
 //! A manager's metrics: the state of the cluster as a whole. Each storage server exports its own drives'
 //! traffic.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catena_monitor::{Encoder, Labels};
@@ -37,8 +38,16 @@ pub fn measure(leadership: &Leadership, status: Option<&Status>, encoder: &mut E
     let unreachable = status.unreachable.iter().map(|it| ([("service", it.service.to_string()), ("address", it.address.to_string())], it.machines));
     encoder.gauges("catena_cluster_unreachable_from", unreachable, "Machines that cannot reach a manager or a meta server.");
     encoder.gauge("catena_cluster_partitioned_hosts", &[], status.partitioned_hosts.len(), "Hosts that cannot reach a storage server which is up.");
+    measure_conditions(status, encoder);
     measure_work(status, encoder);
     measure_fleet(status, encoder);
+}
+
+#[rustfmt::skip]
+fn measure_conditions(status: &Status, encoder: &mut Encoder) {
+    encoder.gauge("catena_cluster_health", &[("health", &status.health())], true, "The health of the worst condition, as in the status.");
+    let kinds = BTreeSet::from_iter(status.conditions().into_iter().map(|it| [("name", it.name), ("health", it.health.to_string())]));
+    encoder.gauges("catena_cluster_condition", kinds.into_iter().map(|labels| (labels, true)), "Each kind of condition that the status lists.");
 }
 
 #[rustfmt::skip]

@@ -17,6 +17,7 @@ use crate::cached::Cached;
 use crate::expiries::Expiries;
 use crate::hot_files::HotFiles;
 use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
+use crate::node_conditions::NodeConditions;
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
 use crate::unreachable::Reports;
@@ -24,6 +25,8 @@ use crate::volume_bytes::VolumeBytes;
 
 /// A meta server that has not announced itself for this long is no longer listed.
 const META_EXPIRY: Duration = Duration::from_secs(10);
+/// A meta leader that has not announced itself for this long is not shown as leading. A failover takes less.
+const META_LEADER_EXPIRY: Duration = Duration::from_secs(3);
 const MAX_METAS: usize = 4096;
 
 /// How many times to check whether an order has been committed, before telling the caller to ask again.
@@ -50,6 +53,7 @@ pub struct Service {
     volume_bytes: VolumeBytes,
     unreachable: Reports,
     partitioned_hosts: PartitionedHosts,
+    node_conditions: NodeConditions,
     statuses: Cached<Option<Status>>,
     /// Everything but a heartbeat waits in one of its host's queues first, so a heartbeat finds at most one request of each
     /// queue ahead. A queue passes one request for each turn of the scheduler, so one for all would fall behind for good.
@@ -95,6 +99,7 @@ impl Handler<Manager> for Service {
             (
                 Request::Status
                 | Request::Volume(_)
+                | Request::ReportConditions { .. }
                 | Request::Unreachable(..)
                 | Request::UnreachableStorage(_),
                 _,
@@ -115,6 +120,10 @@ impl Handler<Manager> for Service {
                 let up = self.with_planner(&peer, |planner, now| (planner.up_among(&servers), now)).await;
                 up.map(|(up, now)| self.partitioned_hosts.record(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
+            }
+            (Request::ReportConditions { node, conditions }, _) => {
+                self.node_conditions.record(&peer, &node, &conditions, Moment::now());
+                self.with_planner(&peer, |_, _| Response::Done).await
             }
             (Request::Volume(volume), _) => {
                 self.with_planner(&peer, |planner, _| planner.recall_volume(volume)).await
@@ -165,6 +174,7 @@ impl Service {
             volume_bytes: VolumeBytes::default(),
             unreachable: Reports::default(),
             partitioned_hosts: PartitionedHosts::default(),
+            node_conditions: NodeConditions::default(),
             statuses: Cached::default(),
             request_queues: std::iter::repeat_with(Default::default).take(REQUEST_QUEUES).collect(),
             pages_sent_at: Instant::now().into(),
@@ -223,7 +233,8 @@ impl Service {
         let mut status = Status {
             leader,
             sent_bytes,
-            metas: self.metas(now),
+            metas: self.metas_for_status(now),
+            node_conditions: self.node_conditions.current(now),
             unreachable: self.unreachable.current(now),
             partitioned_hosts: self.partitioned_hosts.current(now),
             file_traffic: self.hot_files.busiest(now),
@@ -240,6 +251,7 @@ impl Service {
         status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.volume_bytes.warnings());
         status.warnings.extend(self.expiries.warnings(now));
+        status.warnings.extend(status.node_conditions.iter().map(|condition| condition.text.clone()));
         Some(Status { recorded_volumes: recorded, ..status })
     }
 
@@ -263,6 +275,16 @@ impl Service {
         };
         self.volume_bytes.set_limit(volume, usage.max_chunk_bytes);
         Some(if self.volume_bytes.overfull().contains(&volume) { Response::Overfull } else { Response::Done })
+    }
+
+    fn metas_for_status(&self, now: Moment) -> Vec<MetaServer> {
+        let mut listed = self.metas(now);
+        let metas = self.metas.lock();
+        listed.retain(|meta| {
+            let heard_at = metas.get(&(meta.volume, meta.address)).map_or(now, |&(_, heard_at)| heard_at);
+            meta.term.is_none() || now - heard_at < META_LEADER_EXPIRY
+        });
+        listed
     }
 
     fn metas(&self, now: Moment) -> Vec<MetaServer> {

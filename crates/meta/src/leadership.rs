@@ -13,7 +13,7 @@ use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
 use catena_wire::upgrade::LevelFollower;
-use catena_wire::{Credentials, Handler, Peer, encoding};
+use catena_wire::{Credentials, Handler, Peer, conditions, encoding};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -34,6 +34,7 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// One meta server: it stands by or leads, and passes requests to the current [`Term`].
@@ -210,13 +211,16 @@ impl Leadership {
         DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign(remember).await
     }
 
-    /// Tells the volume how full its store is, and logs a warning when a limit is near.
+    /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
     async fn watch_usage(&self, term: &Arc<Term>) {
         let mut warning_due = Instant::now();
+        let _clear = OnDrop(|| conditions::clear(SCHEDULE_FAILS));
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
                 term.with_volume(|volume| volume.record_store_bytes(bytes));
             }
+            let schedules = term.with_volume(|volume| volume.check_schedules());
+            conditions::watch(SCHEDULE_FAILS, "scheduled snapshots are not being taken", schedules);
             if Instant::now() >= warning_due {
                 for warning in
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())

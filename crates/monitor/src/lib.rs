@@ -58,6 +58,9 @@ impl Config {
             (path == "/metrics").then(|| {
                 let mut encoder = Encoder::default();
                 process.measure(&mut encoder);
+                let raised = catena_wire::conditions::raised().into_iter();
+                let raised = raised.map(|it| ([("name", it.name), ("health", it.health.to_string())], true));
+                encoder.gauges("catena_node_condition", raised, "Each condition that this node has raised.");
                 measure(&mut encoder);
                 Document {
                     media_type: "text/plain; version=0.0.4; charset=utf-8",

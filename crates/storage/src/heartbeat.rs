@@ -80,12 +80,18 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
     }
 }
 
-/// Tells the managers and the meta servers which of them this server reaches, for their elections.
+/// Tells the managers and the meta servers which of them this server reaches, for their elections. Also reports
+/// this server's conditions.
 fn start_check_ins(server: &Server) {
     let (endpoint, managers) =
         (server.endpoint.clone(), LeaderClient::new(&server.endpoint, &server.config.managers));
+    let node = format!("storage server {}", server.config.name);
     runtime().spawn(async move {
-        tokio::join!(managers.check_in_for_ever(&managers), check_in_with_metas(&endpoint, &managers))
+        tokio::join!(
+            catena_wire::conditions::report_for_ever(node, &managers),
+            managers.check_in_for_ever(&managers),
+            check_in_with_metas(&endpoint, &managers)
+        )
     });
 }
 

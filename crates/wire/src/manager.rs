@@ -13,6 +13,8 @@ use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
+use crate::conditions::Condition;
+pub use crate::conditions::Health;
 use crate::meta::Usage;
 use crate::upgrade::{ReleaseReport, Releases};
 use crate::{CheckIn, CheckInAck, Elected, Service};
@@ -99,6 +101,13 @@ pub enum Request {
     UnreachableStorage(Vec<SocketAddr>),
     /// Says which release the sender runs. Answered by `FormatLevel`, or by `NotYet` until the cluster has formed.
     ReportRelease(ReleaseReport),
+    /// Replaces the sender's earlier report of what is wrong. Not for limited credentials. Answered by `Done`.
+    ReportConditions {
+        /// How an operator knows the sender, if it is a server.
+        node: String,
+        /// All that the sender has [raised](crate::conditions::raise).
+        conditions: Vec<Condition>,
+    },
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -423,24 +432,15 @@ pub struct Status {
     /// without. A new meta server waits for them, since they may be the only witnesses of its volume's last change.
     #[serde(default)]
     pub awaited_servers: Vec<String>,
+    /// What the nodes report as wrong. Each text is in `warnings` too. [`Self::conditions`] has the whole list.
+    #[serde(default)]
+    pub node_conditions: Vec<Condition>,
 }
 
 impl Status {
     /// The cluster has formed, and every chain has all its copies on servers that answer.
     pub fn is_fully_replicated(&self) -> bool {
         self.chains.total > 0 && self.chains.healthy == self.chains.total
-    }
-
-    /// Sums up the chains' states, by the worst that applies.
-    pub fn health(&self) -> Health {
-        match self.chains {
-            chains if chains.total == 0 => Health::Forming,
-            chains if chains.unavailable > 0 => Health::Unavailable,
-            _ if self.targets().any(|target| target.has_lost_blocks) => Health::DataLost,
-            _ if !self.rolled_back.is_empty() => Health::DataLost,
-            _ if self.is_fully_replicated() => Health::Healthy,
-            _ => Health::Degraded,
-        }
     }
 
     /// The addresses of a volume's meta servers.
@@ -473,22 +473,6 @@ pub struct FaultyPart {
     pub name: String,
     /// How it compares with its peers, and what has been done about it.
     pub reason: String,
-}
-
-/// The cluster's overall state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Health {
-    /// No chains have been created yet.
-    Forming,
-    /// Every chain is fully replicated.
-    Healthy,
-    /// Some chain is short of copies, but all can be read.
-    Degraded,
-    /// A block is corrupt in every copy, or a chain has served without writes that it had committed.
-    DataLost,
-    /// Some chain serves nothing, so I/O to it blocks.
-    Unavailable,
 }
 
 /// Chains by the number of members that answer. The last four add up to the first.

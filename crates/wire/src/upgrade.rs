@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::LeaderClient;
 use crate::manager::{Manager, Request, Response};
+use crate::{LeaderClient, conditions};
 
 const RELEASE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that has sent no report for this long counts as stopped.
@@ -199,8 +199,20 @@ impl LevelFollower {
         self.level.send_modify(|known| *known = Some(level).max(*known));
     }
 
-    /// Reports to whichever of `managers` leads.
+    /// Reports the node's release and its [`conditions`] to whichever of `managers` leads.
     pub async fn report_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
+        let node = match self.reporter {
+            Reporter::Manager(address) => format!("{} {address}", NodeKind::Manager),
+            Reporter::Meta(address, volume) => format!("{} {address} of volume {volume}", NodeKind::Meta),
+            Reporter::Client => String::new(),
+        };
+        tokio::select! {
+            never = self.report_release_for_ever(managers) => never,
+            never = conditions::report_for_ever(node, managers) => never,
+        }
+    }
+
+    async fn report_release_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
         loop {
             let deadline = Instant::now() + RELEASE_REPORT_LIFETIME;
             let answer = managers.round(&self.request(), RELEASE_REPORT_INTERVAL, deadline).await;

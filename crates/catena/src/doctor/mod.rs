@@ -1,4 +1,5 @@
-//! `catena doctor`: whether this host is fit for what its configuration asks of it. It changes nothing.
+//! `catena doctor`: whether this host is fit for what its configuration asks of it, and what is wrong with its cluster.
+//! It changes nothing.
 
 mod host;
 mod reach;
@@ -76,7 +77,7 @@ pub fn run(options: &Options, settings: &Settings) -> Result<()> {
     }
     options.output.report(&findings, &findings)?;
     let problems = findings.0.iter().filter(|finding| finding.verdict == Verdict::Problem).count();
-    ensure!(problems == 0, "this host has {}", plural(problems as u64, "problem"));
+    ensure!(problems == 0, "found {}", plural(problems as u64, "problem"));
     Ok(())
 }
 

@@ -71,13 +71,16 @@ impl Findings {
         self.try_each("storage server", &servers, |address| {
             lanes.get(address, Instant::now() + TIMEOUT).map(drop)
         });
-        status.warnings.iter().for_each(|warning| self.warning("cluster", warning));
-        if !status.metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) {
-            self.problem("cluster", "no meta server leads the root volume; start one, or read its log");
-        } else if status.is_fully_replicated() {
+        let conditions = status.conditions();
+        if conditions.is_empty() {
             self.ok("cluster", "every chain has all its copies");
-        } else {
-            self.warning("cluster", "some chains are short of copies; see `catena status`");
+        }
+        for condition in conditions {
+            if condition.health.affects_applications() {
+                self.problem("cluster", crate::status::verdict(&condition));
+            } else {
+                self.warning("cluster", condition.text);
+            }
         }
     }
 

@@ -2,15 +2,17 @@
 
 pub mod render;
 
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use catena_monitor::{HotFile, Names};
 use catena_types::ChainId;
-use catena_wire::manager::{Health, Status};
+use catena_wire::conditions::Condition;
+use catena_wire::manager::{ANNOUNCE_INTERVAL, Health, Status};
 use catena_wire::meta::{Reply, Request, VolumeId};
 use catena_wire::runtime;
-pub use render::{drive_name, losses, progress};
+pub use render::{drive_name, losses, progress, verdict};
 use serde::Serialize;
 
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT, volumes};
@@ -25,6 +27,10 @@ const NAMING_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PATHS: usize = 100_000;
 
 #[derive(clap::Args)]
+#[command(
+    after_help = "Exit status: 0 if every call is served, 1 if no manager answers, 5 if the cluster is full, \
+                        6 if data is lost or in doubt, and 7 if some calls wait."
+)]
 pub struct Options {
     #[command(flatten)]
     address: Address,
@@ -41,6 +47,9 @@ pub struct Options {
     /// Print only the paths of the files that had data on abandoned chains, one on each line
     #[arg(long, conflicts_with = "drives")]
     lost_files: bool,
+    /// Also exit with status 3 for a warning, and 4 if some data is short of copies
+    #[arg(long)]
+    strict: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -49,6 +58,8 @@ pub struct Options {
 #[derive(Serialize)]
 pub struct Report {
     pub health: Health,
+    /// The worst first.
+    pub conditions: Vec<Condition>,
     #[serde(flatten)]
     pub status: Status,
     pub hot_files: Vec<HotFile>,
@@ -64,7 +75,7 @@ pub enum FilesAtRisk {
     Unknown { reason: String },
 }
 
-pub fn run(options: &Options) -> Result<()> {
+pub fn run(options: &Options) -> Result<ExitCode> {
     let cluster = options.address.connect()?;
     if options.wait {
         await_health(&cluster);
@@ -72,12 +83,26 @@ pub fn run(options: &Options) -> Result<()> {
     if options.lost_files {
         let status = cluster.status()?;
         let print = |path: String| options.output.report(&path, &path);
-        return search(&cluster, &status, &status.abandoned, Duration::MAX, print);
+        return search(&cluster, &status, &status.abandoned, Duration::MAX, print)
+            .map(|()| ExitCode::SUCCESS);
     }
     let mut report = Report::fetch(&cluster, &Names::new(cluster.endpoint.clone()))?;
     report.files_at_risk =
-        (report.health == Health::Unavailable).then(|| files_at_risk(&cluster, &report.status));
-    options.output.report(&report, render::report(&report, options))
+        (!report.status.unavailable.is_empty()).then(|| files_at_risk(&cluster, &report.status));
+    options.output.report(&report, render::report(&report, options))?;
+    let is_failure = options.strict || report.health.affects_applications();
+    Ok(if is_failure { exit_status(report.health).into() } else { ExitCode::SUCCESS })
+}
+
+fn exit_status(health: Health) -> u8 {
+    match health {
+        Health::Healthy => 0,
+        Health::Warning => 3,
+        Health::Degraded => 4,
+        Health::Full => 5,
+        Health::DataLost => 6,
+        Health::ReadOnly | Health::Unavailable | Health::Forming => 7,
+    }
 }
 
 fn await_health(cluster: &Cluster) {
@@ -104,9 +129,15 @@ fn is_led(status: &Status, volume: u32) -> bool {
 
 impl Report {
     pub fn fetch(cluster: &Cluster, names: &Names) -> Result<Self> {
-        let status = cluster.status()?;
+        let mut status = cluster.status()?;
+        // A manager that has only just taken over has yet to hear from the meta servers.
+        if !status.leaderless_volumes().is_empty() {
+            std::thread::sleep(2 * ANNOUNCE_INTERVAL);
+            status = cluster.status()?;
+        }
         runtime().block_on(names.learn(&status, NAMING_TIMEOUT));
-        Ok(Self { health: status.health(), hot_files: names.hot_files(&status), status, files_at_risk: None })
+        let (health, conditions) = (status.health(), status.conditions());
+        Ok(Self { health, conditions, hot_files: names.hot_files(&status), status, files_at_risk: None })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use catena_monitor::HotFile;
 use catena_types::TargetId;
+use catena_wire::conditions::Condition;
 use catena_wire::manager::{Activity, Health, ServerStatus, Status, TargetState, TargetStatus, rates_of};
 
 use super::{FilesAtRisk, Options, Report};
@@ -20,7 +21,7 @@ pub fn report(report: &Report, options: &Options) -> String {
     let status = &report.status;
     let sections = [
         summary(report),
-        list("Warnings", status.warnings.clone()),
+        list("Warnings", other_conditions(report)),
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
@@ -60,21 +61,25 @@ fn summary(report: &Report) -> String {
     [&key_figures(report)[..], &rest].concat().join("\n")
 }
 
+/// The conditions that the verdict leaves out.
+pub fn other_conditions(report: &Report) -> Vec<String> {
+    let describe = |it: &Condition| if it.health == Health::Warning { it.text.clone() } else { verdict(it) };
+    report.conditions.iter().skip(1).map(describe).collect()
+}
+
+pub fn verdict(Condition { health, text, .. }: &Condition) -> String {
+    format!("{}: {text}", health.to_string().to_uppercase().replace('_', " "))
+}
+
 /// The verdict comes first.
-pub fn key_figures(Report { health, status, .. }: &Report) -> [String; 4] {
-    let verdict = match health {
-        Health::Forming => "forming: the chains have not been placed yet",
-        Health::Healthy => "healthy",
-        Health::Degraded => "DEGRADED: some chains are short of copies",
-        Health::DataLost => "DATA LOST: some blocks have no good copy, or some chains have lost writes",
-        Health::Unavailable => "UNAVAILABLE: some chains serve nothing",
-    };
+pub fn key_figures(Report { conditions, status, .. }: &Report) -> [String; 4] {
+    let verdict = conditions.first().map_or_else(|| Health::Healthy.to_string(), verdict);
     let (free, capacity) = (bytes(status.space.free_bytes), bytes(status.space.capacity_bytes));
     let stored = bytes(status.targets().map(|target| target.stored_bytes).sum());
     let (up, all) = (status.servers.iter().filter(|server| server.up).count(), status.servers.len());
     let drives_up = status.targets().filter(|target| target.state == TargetState::Up).count();
     [
-        labelled("Health", verdict.into()),
+        labelled("Health", verdict),
         labelled("Chains", chains(status)),
         labelled(
             "Space",

@@ -100,7 +100,7 @@ impl Frame {
         );
         frame.add_summary(view);
         frame.add(status.activities.iter().map(render::activity), Style::new().cyan());
-        let attention = [status.warnings.clone(), render::troubled_drives(status)].concat();
+        let attention = [render::other_conditions(&view.report), render::troubled_drives(status)].concat();
         frame.add(render::truncate(attention, share), Style::new().yellow());
         let hot_files = &view.report.hot_files;
         frame.add_table(&render::hot_files(&hot_files[..hot_files.len().min(share)]), |_| false);
@@ -128,8 +128,8 @@ impl Frame {
     fn add_summary(&mut self, view: &View) {
         let style = match view.report.health {
             Health::Healthy => Style::new().green(),
-            Health::Forming | Health::Degraded => Style::new().yellow(),
-            Health::DataLost | Health::Unavailable => Style::new().red(),
+            health if health.affects_applications() => Style::new().red(),
+            _ => Style::new().yellow(),
         };
         let mut lines = render::key_figures(&view.report).into_iter();
         self.add(lines.next(), style.bold());

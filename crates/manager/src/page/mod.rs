@@ -118,6 +118,7 @@ impl Page {
             status.volumes().into_iter().map(|(volume, usage)| json!({ "volume": volume, "usage": usage }));
         json!({
             "health": status.health(),
+            "conditions": status.conditions(),
             "leader": status.leader,
             "copies": status.copies,
             "chains": status.chains,

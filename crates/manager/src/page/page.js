@@ -5,11 +5,14 @@ const SVG = "http://www.w3.org/2000/svg";
 const LIST_LINES = 8;
 const LARGE_FLEET_DRIVES = 200;
 const VERDICTS = {
-  forming: ["idle", "Forming", "The chains have not been placed yet."],
-  healthy: ["good", "Healthy", "Every chain has all its copies."],
-  degraded: ["warn", "Degraded", "Some chains are short of copies."],
-  data_lost: ["bad", "Data lost", "Some blocks have no good copy, or some chains have lost writes. See `catena status`."],
-  unavailable: ["bad", "Unavailable", "Some chains serve nothing. `catena status` names the files."],
+  healthy: ["good", "Healthy"],
+  warning: ["warn", "Warning"],
+  degraded: ["warn", "Degraded"],
+  full: ["bad", "Full"],
+  read_only: ["bad", "Read-only"],
+  data_lost: ["bad", "Data lost"],
+  unavailable: ["bad", "Unavailable"],
+  forming: ["idle", "Forming"],
 };
 const TONES = { up: "good", down: "bad", failed: "bad", slow: "warn", partitioned: "warn" };
 
@@ -141,12 +144,12 @@ function drawFleet(servers) {
   fill("key", Object.entries(key).map(([tone, name]) => make(`span.key.${tone}`, name)));
 }
 
-function drawAttention({ warnings, servers }) {
+function drawAttention({ conditions, servers }) {
   const trouble = (server) => server.up
     ? server.drives.filter((drive) => drive.state !== "up").map((drive) =>
       [TONES[drive.state] ?? "idle", `${server.name} drive ${drive.drive_number}: ${drive.state}${drive.reason ? `: ${drive.reason}` : ""}`])
     : [["bad", `${server.name} is down, silent for ${span(server.silent_ms / 1000)}`]];
-  const lines = [...warnings.map((warning) => ["warn", warning]), ...servers.flatMap(trouble)];
+  const lines = [...conditions.map(({ health, text }) => [VERDICTS[health][0], text]), ...servers.flatMap(trouble)];
   const shown = lines.slice(0, LIST_LINES).map(([tone, text]) => make(`p.dot.${tone}`, text));
   const more = lines.length > LIST_LINES ? `and ${lines.length - LIST_LINES} more` : "";
   fill("attention", lines.length ? [heading("Needs attention", more), ...shown] : []);
@@ -167,7 +170,7 @@ function draw(cluster) {
   Object.assign(document.querySelector("main"), { hidden: !cluster, className: "" });
   fill("leader", cluster ? `manager ${cluster.leader}` : "");
   if (!cluster) return drawVerdict(["idle", "Standing by", "This manager does not lead. `catena status` names the one that does."]);
-  drawVerdict(VERDICTS[cluster.health]);
+  drawVerdict([...VERDICTS[cluster.health], cluster.conditions[0]?.text ?? "Every chain has all its copies."]);
   drawTiles(cluster);
   drawWork(cluster.activities);
   drawFleet(cluster.servers);

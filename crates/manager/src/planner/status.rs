@@ -167,6 +167,8 @@ impl Planner {
                 let waiting_for = holders.map(|membership| membership.target).collect();
                 let older_copies = copies.remove(&chain.id).unwrap_or_default();
                 unavailable.push(UnavailableChain { chain: chain.id, waiting_for, older_copies });
+            } else if chain.withholds_reads {
+                health.unavailable += 1;
             } else if serving < usize::from(chain.min_copies) || !chain.unreconciled.is_empty() {
                 health.read_only += 1;
             } else if serving < usize::from(self.settings.copies).max(chain.members.len()) {

@@ -55,6 +55,17 @@ impl Scheduler {
 }
 
 impl Volume {
+    /// Describes one of the schedules that fail, if any does.
+    pub fn check_schedules(&self) -> Result<(), String> {
+        let Some(((directory, _), (reason, _))) = self.scheduler.failures.first_key_value() else {
+            return Ok(());
+        };
+        let (failing, all) = (self.scheduler.failing_count(), self.tree.snapshots.schedules.len());
+        Err(format!(
+            "{failing} of {all} schedules fail, such as that of the directory with inode {directory}: {reason}"
+        ))
+    }
+
     /// Adds or changes a schedule, or removes it if it keeps nothing. No snapshot goes until its next run.
     pub(in crate::volume) fn set_schedule(
         &mut self,
