@@ -1,4 +1,4 @@
-//! Page-aligned buffers for bulk data.
+//! Buffers for bulk data, aligned for direct I/O.
 //!
 //! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a pool. The pool's limit covers
 //! the buffers in use too: free ones are released to keep the total under it, but an allocation is never refused.
@@ -12,11 +12,16 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
-const PAGE_BYTES: usize = 4096;
+use crate::PageSize;
+
+/// Enough for any drive's sectors. The kernel's pages can be larger, so small buffers can share one.
+const ALIGNMENT_BYTES: usize = 4096;
 const MIN_MAPPED_BYTES: usize = 256 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// See [`Buffer::skewed`].
 const SKEW_BYTES: usize = 64;
+/// A buffer in a cache may touch a page beyond its size only if it has this many.
+const MIN_PAGES_TO_OVERHANG: usize = 64;
 const DEFAULT_LIMIT_BYTES: usize = 512 << 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_LIMIT_BYTES));
@@ -26,7 +31,7 @@ static SOURCE: OnceLock<&'static dyn BufferSource> = OnceLock::new();
 ///
 /// # Safety
 ///
-/// What `take` returns must be initialised, page-aligned, and the caller's alone until it is given back.
+/// What `take` returns must be initialised, aligned to 4 KiB, and the caller's alone until it is given back.
 pub unsafe trait BufferSource: Sync {
     /// Returns `reserved_bytes`, of which the first `used_bytes` and at most one more page will be touched.
     fn take(&self, used_bytes: usize, reserved_bytes: usize) -> Option<NonNull<u8>>;
@@ -94,11 +99,12 @@ unsafe impl Sync for Memory {}
 impl Memory {
     /// Large buffers bypass the allocator, which would keep freed ones in each of its many arenas.
     fn new(size: usize) -> Self {
-        let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
+        let layout =
+            Layout::from_size_align(size, ALIGNMENT_BYTES).expect("far smaller than the address space");
         if let Some(start) = SOURCE.get().and_then(|source| source.take(size, reserved_bytes(size))) {
             return Self { start, layout, is_from_source: true };
         }
-        // SAFETY: the size is at least a page.
+        // SAFETY: the size is not zero.
         let start = if size < MIN_MAPPED_BYTES { unsafe { alloc_zeroed(layout) } } else { map(size) };
         Self {
             start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)),
@@ -110,7 +116,7 @@ impl Memory {
 
 /// The kernel puts a mapping on a huge page only if it is a whole number of them. At most a page of the rest is used.
 fn mapped_bytes(size: usize) -> usize {
-    size + if size < HUGE_PAGE_BYTES { PAGE_BYTES } else { HUGE_PAGE_BYTES }
+    size + if size < HUGE_PAGE_BYTES { PageSize::of_this_machine().bytes() } else { HUGE_PAGE_BYTES }
 }
 
 fn reserved_bytes(size: usize) -> usize {
@@ -164,15 +170,17 @@ impl Buffer {
 
     /// The memory that a buffer of this length takes.
     pub fn allocated_for(length: usize) -> usize {
-        length.max(PAGE_BYTES).next_power_of_two()
+        length.max(ALIGNMENT_BYTES).next_power_of_two()
     }
 
     /// For a cache that has a limit of its own: the buffer counts towards the pool's limit only once it is free again.
-    /// It is [skewed](Self::skewed) if that takes no more memory.
+    /// It is [skewed](Self::skewed) if that takes little more memory.
     pub fn for_cache(length: usize) -> Self {
         let mut buffer = Self::new(length);
         let size = Self::allocated_for(length);
-        if size >= MIN_MAPPED_BYTES || length + SKEW_BYTES <= size {
+        let may_overhang =
+            size >= MIN_MAPPED_BYTES.max(MIN_PAGES_TO_OVERHANG * PageSize::of_this_machine().bytes());
+        if may_overhang || length + SKEW_BYTES <= size {
             buffer.skew = SKEW_BYTES;
         }
         POOL.lock().bytes -= size;
@@ -194,7 +202,7 @@ impl Buffer {
     pub fn prefault_into_pool(length: usize) {
         let size = Self::allocated_for(length);
         let mut buffer = Self { memory: Some(Memory::new(size)), skew: 0, length: size, is_counted: false };
-        buffer.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+        buffer.iter_mut().step_by(ALIGNMENT_BYTES).for_each(|byte| *byte = 1);
     }
 
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
@@ -276,22 +284,22 @@ mod tests {
 
     #[test]
     fn a_skewed_buffer_of_any_size_has_room_to_its_end() {
-        for length in [0, PAGE_BYTES, MIN_MAPPED_BYTES - 1, MIN_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
+        for length in [0, ALIGNMENT_BYTES, MIN_MAPPED_BYTES - 1, MIN_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
             let mut buffer = Buffer::skewed(length);
             let size = buffer.memory.as_ref().unwrap().layout.size();
             assert!(SKEW_BYTES + length <= reserved_bytes(size));
             buffer.fill(7);
-            assert_eq!((buffer.as_ptr().addr() % PAGE_BYTES, buffer.len()), (SKEW_BYTES, length));
+            assert_eq!((buffer.as_ptr().addr() % ALIGNMENT_BYTES, buffer.len()), (SKEW_BYTES, length));
         }
     }
 
     #[test]
     fn free_buffers_are_evicted_for_those_in_use() {
-        let mut pool = Pool::new(4 * PAGE_BYTES);
-        assert!((0..5).all(|_| pool.take(PAGE_BYTES).is_err_and(|evicted| evicted.is_empty())));
-        let freed = [(); 5].map(|()| pool.admit(Memory::new(PAGE_BYTES)).len());
+        let mut pool = Pool::new(4 * ALIGNMENT_BYTES);
+        assert!((0..5).all(|_| pool.take(ALIGNMENT_BYTES).is_err_and(|evicted| evicted.is_empty())));
+        let freed = [(); 5].map(|()| pool.admit(Memory::new(ALIGNMENT_BYTES)).len());
         assert_eq!(freed, [1, 0, 0, 0, 0]);
-        assert!(pool.take(PAGE_BYTES).is_ok());
-        assert!(pool.take(2 * PAGE_BYTES).is_err_and(|evicted| evicted.len() == 2));
+        assert!(pool.take(ALIGNMENT_BYTES).is_ok());
+        assert!(pool.take(2 * ALIGNMENT_BYTES).is_err_and(|evicted| evicted.len() == 2));
     }
 }

@@ -13,6 +13,7 @@ mod id;
 mod layout;
 mod memory;
 mod origins;
+mod page_size;
 mod payload;
 mod release;
 pub mod sabotage;
@@ -30,6 +31,7 @@ pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId
 pub use layout::{Layout, MAX_FILE_BYTES, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use origins::{Origin, Origins};
+pub use page_size::PageSize;
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
 pub use release::{Feature, FormatLevel, Release, ReleaseTooOld};
 pub use staged_versions::StagedVersions;

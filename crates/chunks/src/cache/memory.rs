@@ -7,13 +7,15 @@
 //! - The blocks that exist, and the free slots that still have pages, never take more than the limit. A block counts
 //!   until its last reader has dropped it, even if the cache has already evicted it.
 //! - A slot is never refilled while a socket may still hold its pages: see [`Block::abandon_to_socket`].
+//! - Only whole pages are freed. A page of 64 KiB has two slots, so an abandoned slot counts until the other is free too.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::ptr::{NonNull, null_mut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use catena_types::BLOCK_BYTES;
+use catena_types::{BLOCK_BYTES, PageSize};
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
@@ -29,16 +31,21 @@ pub struct Memory {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
+/// A *group* is the fewest slots that fill whole pages. That is one slot, unless pages are larger than slots.
 struct State {
+    page: PageSize,
     used_bytes: usize,
+    /// Groups.
     free_with_pages: Vec<Address>,
     free_without_pages: Vec<Address>,
+    /// The slots without a block in the groups that have one: those that may be refilled, and those that may not.
+    spare: BTreeSet<Address>,
+    abandoned: BTreeSet<Address>,
     regions: Vec<Address>,
 }
 
-/// The start of a slot or a region.
-#[derive(Clone, Copy)]
+/// The start of a slot, a group or a region.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Address(NonNull<u8>);
 
 // SAFETY: a slot's bytes are reached only through the one `Block` that owns the slot, as with a `Box<[u8]>`.
@@ -64,8 +71,17 @@ pub fn footprint(length: usize) -> usize {
 }
 
 impl Memory {
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, state: Mutex::default() })
+    pub fn new(limit_bytes: usize, page: PageSize) -> Arc<Self> {
+        let state = State {
+            page,
+            used_bytes: 0,
+            free_with_pages: Vec::new(),
+            free_without_pages: Vec::new(),
+            spare: BTreeSet::new(),
+            abandoned: BTreeSet::new(),
+            regions: Vec::new(),
+        };
+        Arc::new(Self { limit_bytes, state: Mutex::new(state) })
     }
 
     pub fn limit_bytes(&self) -> usize {
@@ -82,23 +98,62 @@ impl Memory {
         let room = self.limit_bytes.checked_sub(state.used_bytes + footprint(length))?;
         let storage = match length {
             SLOT_BYTES => Storage::Slot(state.take_slot()?),
+            _ if state.spare.len() * SLOT_BYTES > room => return None,
             _ => Storage::Heap(vec![0; length].into()),
         };
         state.used_bytes += footprint(length);
-        while state.free_with_pages.len() * SLOT_BYTES > room {
-            let slot = state.free_with_pages.pop().expect("it is not empty");
-            state.give_up_pages(slot);
+        while state.free_with_pages.len() * state.group_bytes() + state.spare.len() * SLOT_BYTES > room
+            && let Some(group) = state.free_with_pages.pop()
+        {
+            state.give_up_pages(group);
         }
         Some(Block { memory: self.clone(), storage, is_abandoned: false.into() })
     }
 }
 
 impl State {
+    fn group_bytes(&self) -> usize {
+        self.page.bytes().max(SLOT_BYTES)
+    }
+
+    /// The slots of the group that has `slot`, in order.
+    fn group_of(&self, slot: Address) -> impl Iterator<Item = Address> + Clone + use<> {
+        let before = slot.0.addr().get() % self.page.bytes();
+        // SAFETY: a group starts on a page, and lies within one region.
+        (0..self.group_bytes())
+            .step_by(SLOT_BYTES)
+            .map(move |at| Address(unsafe { slot.0.sub(before).add(at) }))
+    }
+
     fn take_slot(&mut self) -> Option<Address> {
+        if let Some(slot) = self.spare.pop_first() {
+            return Some(slot);
+        }
         if self.free_with_pages.is_empty() && self.free_without_pages.is_empty() {
             self.add_region()?;
         }
-        self.free_with_pages.pop().or_else(|| self.free_without_pages.pop())
+        let first = self.free_with_pages.pop().or_else(|| self.free_without_pages.pop())?;
+        self.spare.extend(self.group_of(first).skip(1));
+        Some(first)
+    }
+
+    fn free_slot(&mut self, slot: Address, is_abandoned: bool) {
+        let mut group = self.group_of(slot);
+        let others = group.clone().filter(|&other| other != slot);
+        if others.clone().any(|other| !self.spare.contains(&other) && !self.abandoned.contains(&other)) {
+            self.used_bytes += if is_abandoned { SLOT_BYTES } else { 0 };
+            if is_abandoned { &mut self.abandoned } else { &mut self.spare }.insert(slot);
+            return;
+        }
+        let abandoned =
+            others.filter(|other| !self.spare.remove(other) && self.abandoned.remove(other)).count();
+        self.used_bytes -= abandoned * SLOT_BYTES;
+        let first = group.next().expect("a group has a slot");
+        if is_abandoned || abandoned > 0 {
+            self.give_up_pages(first)
+        } else {
+            self.free_with_pages.push(first)
+        }
     }
 
     fn add_region(&mut self) -> Option<()> {
@@ -109,19 +164,19 @@ impl State {
             let _ = madvise(start, REGION_BYTES, Advice::LinuxHugepage);
             let start = NonNull::new(start.cast::<u8>())?;
             self.regions.push(Address(start));
-            let offsets = (0..REGION_BYTES).step_by(SLOT_BYTES).rev();
+            let first = start.align_offset(self.page.bytes());
+            let offsets = (first..REGION_BYTES - self.group_bytes() + 1).step_by(self.group_bytes()).rev();
             self.free_without_pages.extend(offsets.map(|offset| Address(start.add(offset))));
         }
         Some(())
     }
 
-    /// The kernel keeps the pages for as long as a socket holds them, and the slot gets new ones when it is next
-    /// filled. If the kernel refuses, as it does where pages are larger than slots, the slot is never used again.
-    fn give_up_pages(&mut self, slot: Address) {
-        // SAFETY: the slot is free, so nothing refers to its bytes, and the advice is given only for whole pages.
-        let is_done = SLOT_BYTES.is_multiple_of(rustix::param::page_size())
-            && unsafe { madvise(slot.0.as_ptr().cast(), SLOT_BYTES, Advice::LinuxDontNeed) }.is_ok();
-        self.free_without_pages.extend(is_done.then_some(slot));
+    /// The kernel keeps the pages for as long as a socket holds them, and the group gets new ones when it is next
+    /// filled. If the kernel refuses, the group is never used again.
+    fn give_up_pages(&mut self, group: Address) {
+        // SAFETY: the group is free, so nothing refers to its bytes.
+        let outcome = unsafe { self.page.discard(group.0, self.group_bytes(), Advice::LinuxDontNeed) };
+        self.free_without_pages.extend(outcome.is_ok().then_some(group));
     }
 }
 
@@ -171,10 +226,55 @@ impl Drop for Block {
     fn drop(&mut self) {
         let mut state = self.memory.state.lock();
         state.used_bytes -= footprint(self.len());
-        match self.storage {
-            Storage::Slot(slot) if self.is_abandoned.load(Relaxed) => state.give_up_pages(slot),
-            Storage::Slot(slot) => state.free_with_pages.push(slot),
-            Storage::Heap(_) => {}
+        if let Storage::Slot(slot) = self.storage {
+            state.free_slot(slot, self.is_abandoned.load(Relaxed));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filled(memory: &Arc<Memory>, byte: u8) -> Block {
+        let mut block = memory.allocate(SLOT_BYTES).unwrap();
+        block.fill(byte);
+        block
+    }
+
+    #[test]
+    fn abandoned_slots_are_used_again_with_new_pages() {
+        for page in [PageSize::of_this_machine(), PageSize::LARGEST] {
+            let memory = Memory::new(4 * SLOT_BYTES, page);
+            for _ in 0..REGION_BYTES / SLOT_BYTES {
+                for mut block in [(); 3].map(|()| memory.allocate(SLOT_BYTES).unwrap()) {
+                    assert_eq!(std::mem::replace(&mut block[0], 7), 0, "a socket may still hold this page");
+                    block.abandon_to_socket();
+                }
+            }
+            assert_eq!(memory.used_bytes(), 0);
+            assert_eq!(memory.state.lock().regions.len(), 1);
+        }
+    }
+
+    #[test]
+    fn an_abandoned_slot_counts_until_the_rest_of_its_page_is_free() {
+        let memory = Memory::new(2 * SLOT_BYTES, PageSize::LARGEST);
+        let (abandoned, neighbour) = (filled(&memory, 1), filled(&memory, 2));
+        abandoned.abandon_to_socket();
+        drop(abandoned);
+        assert!(memory.allocate(SLOT_BYTES).is_none());
+        assert!(neighbour.iter().all(|&byte| byte == 2));
+        drop(neighbour);
+        assert_eq!(memory.used_bytes(), 0);
+    }
+
+    #[test]
+    fn a_short_block_gets_no_room_that_half_of_a_page_still_takes() {
+        let memory = Memory::new(2 * SLOT_BYTES, PageSize::LARGEST);
+        let block = filled(&memory, 1);
+        assert!(memory.allocate(100).is_none());
+        drop(block);
+        assert!(memory.allocate(100).is_some());
     }
 }

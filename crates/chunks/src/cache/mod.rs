@@ -127,7 +127,7 @@ impl Cache {
     pub fn new(capacity_bytes: usize) -> Self {
         let frequencies = Frequencies::new(capacity_bytes / BLOCK_BYTES as usize);
         Self(Arc::new(Shared {
-            memory: Memory::new(capacity_bytes),
+            memory: Memory::new(capacity_bytes, catena_types::PageSize::of_this_machine()),
             state: State { entries: BTreeMap::new(), frequencies, hand: (0, 0) }.into(),
             loaded: Condvar::new(),
             drives: 0.into(),

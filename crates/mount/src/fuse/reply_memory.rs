@@ -7,17 +7,20 @@
 //!
 //! Nor does the kernel bring a page back for a process that has been killed. So where the mount is allowed to, the mapping
 //! is of a file that is never swapped out.
+//!
+//! A buffer of a page or more has its pages to itself. Smaller ones share a page, which is freed with the last of them.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::ptr::{NonNull, null_mut, with_exposed_provenance_mut};
 use std::sync::OnceLock;
 
-use catena_types::{Buffer, BufferSource};
+use catena_types::{Buffer, BufferSource, PageSize};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, ftruncate, openat};
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use rustix::process::{Resource, getrlimit};
 
@@ -30,6 +33,7 @@ static MAPPING: OnceLock<Mapping> = OnceLock::new();
 
 struct Mapping {
     addresses: Range<usize>,
+    page: PageSize,
     unused: Mutex<Unused>,
 }
 
@@ -37,6 +41,8 @@ struct Unused {
     /// No address from here on has been given out.
     from: usize,
     by_size: HashMap<usize, Vec<usize>>,
+    /// For each page that has buffers smaller than itself in use, how many.
+    sharers: HashMap<usize, usize>,
 }
 
 /// Must precede the first buffer. If it fails, replies are sent from where they are.
@@ -55,10 +61,8 @@ pub fn reserve() -> std::io::Result<()> {
             .inspect_err(|_| _ = munmap(room, length))?
             .expose_provenance()
     };
-    let unused = Mutex::new(Unused { from: start, by_size: HashMap::new() });
-    Buffer::allocate_from(
-        MAPPING.get_or_init(|| Mapping { addresses: start..start + RESERVED_BYTES, unused }),
-    );
+    let mapping = || Mapping::new(start..start + RESERVED_BYTES, PageSize::of_this_machine());
+    Buffer::allocate_from(MAPPING.get_or_init(mapping));
     Ok(())
 }
 
@@ -86,18 +90,43 @@ pub(super) fn copy_if_private(part: &[u8]) -> Option<Buffer> {
 }
 
 impl Mapping {
+    fn new(addresses: Range<usize>, page: PageSize) -> Self {
+        let unused = Unused { from: addresses.start, by_size: HashMap::new(), sharers: HashMap::new() };
+        Self { addresses, page, unused: Mutex::new(unused) }
+    }
+
+    /// The room that a buffer takes: whole pages, or a power of two that divides a page.
+    fn room_for(&self, bytes: usize) -> usize {
+        bytes.next_multiple_of(self.page.bytes()).min(bytes.next_power_of_two())
+    }
+
     fn place(&self, bytes: usize) -> Option<usize> {
-        let mut unused = self.unused.lock();
-        unused.by_size.get_mut(&bytes).and_then(Vec::pop).or_else(|| {
-            let start =
-                unused.from.next_multiple_of(if bytes < HUGE_PAGE_BYTES { 1 } else { HUGE_PAGE_BYTES });
-            unused.from = Some(start + bytes).filter(|&end| end <= self.addresses.end)?;
+        let (room, mut unused) = (self.room_for(bytes), self.unused.lock());
+        let start = unused.by_size.get_mut(&room).and_then(Vec::pop).or_else(|| {
+            let alignment =
+                if room < HUGE_PAGE_BYTES { room.min(self.page.bytes()) } else { HUGE_PAGE_BYTES };
+            let start = unused.from.next_multiple_of(alignment);
+            unused.from = Some(start + room).filter(|&end| end <= self.addresses.end)?;
             Some(start)
-        })
+        })?;
+        if room < self.page.bytes() {
+            *unused.sharers.entry(self.page.start_of(start)).or_default() += 1;
+        }
+        Some(start)
+    }
+
+    /// # Safety
+    ///
+    /// No buffer may be using these pages of the mapping.
+    unsafe fn free_pages(&self, start: usize, length: usize) {
+        let start = NonNull::new(with_exposed_provenance_mut(start)).expect("it is in the mapping");
+        // SAFETY: as the caller promises.
+        let _ = unsafe { self.page.discard(start, length, Advice::LinuxRemove) };
     }
 }
 
-// SAFETY: the mapping is never unmapped, sizes are whole pages, and `place` gives each address to one caller at a time.
+// SAFETY: the mapping is never unmapped, `place` gives each address to one caller at a time, and a page is freed only
+// when no buffer lies in it.
 unsafe impl BufferSource for Mapping {
     fn take(&self, used_bytes: usize, reserved_bytes: usize) -> Option<NonNull<u8>> {
         let start = NonNull::new(with_exposed_provenance_mut::<u8>(self.place(reserved_bytes)?))?;
@@ -115,8 +144,59 @@ unsafe impl BufferSource for Mapping {
     }
 
     unsafe fn give_back(&self, start: NonNull<u8>, reserved_bytes: usize) {
-        // SAFETY: the caller has given the memory up.
-        let _ = unsafe { madvise(start.as_ptr().cast(), reserved_bytes, Advice::LinuxRemove) };
-        self.unused.lock().by_size.entry(reserved_bytes).or_default().push(start.addr().get());
+        let (start, room) = (start.addr().get(), self.room_for(reserved_bytes));
+        if room >= self.page.bytes() {
+            // SAFETY: the caller has given the buffer up, and it has its pages to itself.
+            unsafe { self.free_pages(start, room) };
+        }
+        let mut unused = self.unused.lock();
+        if let Entry::Occupied(mut sharers) = unused.sharers.entry(self.page.start_of(start)) {
+            *sharers.get_mut() -= 1;
+            if *sharers.get() == 0 {
+                // SAFETY: this was the page's last buffer, and the lock keeps new ones out.
+                unsafe { self.free_pages(sharers.remove_entry().0, self.page.bytes()) };
+            }
+        }
+        unused.by_size.entry(room).or_default().push(start);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Shared memory that is never unmapped.
+    fn mapping(page: PageSize) -> Mapping {
+        let (length, access) = (256 << 20, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the mapping is new.
+        let start = unsafe { mmap_anonymous(null_mut(), length, access, MapFlags::SHARED) }.unwrap();
+        Mapping::new(start.expose_provenance()..start.addr() + length, page)
+    }
+
+    fn is_filled((start, length): (NonNull<u8>, usize), byte: u8) -> bool {
+        // SAFETY: the memory stays mapped, and only this thread uses it.
+        unsafe { std::slice::from_raw_parts(start.as_ptr(), length) == vec![byte; length] }
+    }
+
+    #[test]
+    fn freeing_buffers_frees_their_pages_and_leaves_their_neighbours_alone() {
+        for page in [PageSize::of_this_machine(), PageSize::LARGEST] {
+            let mapping = mapping(page);
+            let take = |kib: usize| {
+                let start = mapping.take(kib << 10, kib << 10).unwrap();
+                // SAFETY: the memory has just been taken.
+                unsafe { start.write_bytes(7, kib << 10) };
+                (start, kib << 10)
+            };
+            let buffers = Vec::from_iter([260, 4, 260, 32, 8, 64, 4, 516].repeat(20).into_iter().map(take));
+            let mut in_use = buffers.clone();
+            while !in_use.is_empty() {
+                let (start, length) = in_use.remove(in_use.len() / 3);
+                // SAFETY: it was taken with this size.
+                unsafe { mapping.give_back(start, length) };
+                assert!(in_use.iter().all(|&buffer| is_filled(buffer, 7)), "a buffer in use was zeroed");
+            }
+            assert!(buffers.iter().all(|&buffer| is_filled(buffer, 0)), "a page was not freed");
+        }
     }
 }
