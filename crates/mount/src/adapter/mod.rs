@@ -23,6 +23,8 @@ mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod seeks;
+#[allow(dead_code, reason = "nothing settles yet")]
+mod settle;
 mod snapshots;
 mod splices;
 mod truncate;
@@ -91,6 +93,7 @@ pub struct Adapter {
     /// Bounds the threads that call `statx` on this mount's regular files.
     own_stats: Inspections,
     turns: Arc<Turns>,
+    settles: Arc<crate::fuse::settle::Settles>,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
@@ -160,6 +163,7 @@ impl Adapter {
             zeroing_waits: Inspections::default(),
             own_stats: Inspections::default(),
             turns: Arc::default(),
+            settles: Arc::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             pinned_pages: Arc::default(),
@@ -195,6 +199,9 @@ impl Adapter {
         }
         if let Some(answer) = self.answer_splice(&request) {
             return Ok(Some(Answer::Small(answer)));
+        }
+        if let Some(answer) = self.settles.serve(request.header) {
+            return answer.map(|answer| Some(Answer::Small(answer)));
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;

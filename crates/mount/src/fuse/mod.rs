@@ -16,6 +16,8 @@ mod read_ahead;
 pub mod reply_memory;
 mod request;
 mod retrievals;
+#[allow(dead_code, reason = "nothing settles yet")]
+pub mod settle;
 pub mod slots;
 mod thread_state;
 

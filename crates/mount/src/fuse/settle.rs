@@ -1,0 +1,166 @@
+//! *Settles*: calls that the mount makes on its own files, to hold the kernel's inode lock and to make the kernel apply
+//! attributes.
+//!
+//! A thread calls `fchownat(file, "", -1, -1)`. The kernel takes the inode lock and sends an empty `SETATTR`, which the
+//! mount knows by the thread's ID. So:
+//!
+//! - When that request arrives, every earlier write, truncate, punch and `chmod` has finished in the kernel, zeroing
+//!   included. Only asynchronous writes inside the kernel's size can still be in flight.
+//! - No other such call begins until the request is answered.
+//! - The kernel always applies the answer's size, mode and owners, and from then on ignores all older replies. An error
+//!   changes nothing, and causes no inotify event.
+//!
+//! `lseek` asks for the size while it holds the lock itself. There a thread calls `statx`, whose answer the kernel may
+//! ignore.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
+use rustix::io::{Errno, Result};
+
+use super::abi::{InHeader, opcode};
+use super::own_calls::open_node;
+
+/// The system call with which a settle is made.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Means {
+    Chown,
+    Stat,
+}
+
+/// The settles whose system calls have not returned.
+#[derive(Default)]
+pub struct Settles(Mutex<Vec<Arc<OwnCall>>>);
+
+struct OwnCall {
+    node: u64,
+    means: Means,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    stage: Stage,
+    /// A [`Settle`] stands for this call.
+    is_wanted: bool,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Opening,
+    Calling { thread: u32 },
+    Arrived,
+    Answered(Vec<u8>),
+    Returned(Result<()>),
+}
+
+/// One settle. Dropping it lets the lock go, and changes nothing.
+pub struct Settle(Arc<OwnCall>);
+
+impl Stage {
+    fn is_on_its_way(&self) -> bool {
+        matches!(self, Self::Opening | Self::Calling { .. })
+    }
+}
+
+impl Settles {
+    /// Waits for nothing. A thread cannot be called back from its wait for the lock, so one that was given up is used again.
+    pub fn begin(
+        self: &Arc<Self>,
+        mount_point: std::path::PathBuf,
+        node: u64,
+        means: Means,
+    ) -> Result<Settle> {
+        let mut calls = self.0.lock();
+        for call in calls.iter().filter(|call| (call.node, call.means) == (node, means)) {
+            let mut state = call.state.lock();
+            if state.stage.is_on_its_way() && !std::mem::replace(&mut state.is_wanted, true) {
+                return Ok(Settle(call.clone()));
+            }
+        }
+        let state = Mutex::new(State { stage: Stage::Opening, is_wanted: true });
+        let call = Arc::new(OwnCall { node, means, state, changed: Condvar::new() });
+        let (settles, own) = (self.clone(), call.clone());
+        let run = move || {
+            own.advance(Stage::Returned(own.make(&mount_point)));
+            settles.0.lock().retain(|call| !Arc::ptr_eq(call, &own));
+        };
+        std::thread::Builder::new().name("settle".into()).spawn(run).map_err(|_| Errno::NOMEM)?;
+        calls.push(call.clone());
+        Ok(Settle(call))
+    }
+
+    /// `None` unless this is a settle's request. Otherwise waits for its answer.
+    pub fn serve(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
+        let means = match request.opcode {
+            opcode::SETATTR => Means::Chown,
+            opcode::GETATTR => Means::Stat,
+            _ => return None,
+        };
+        let is_caller = |call: &&Arc<OwnCall>| {
+            (call.node, call.means) == (request.node, means)
+                && call.state.lock().stage == Stage::Calling { thread: request.pid }
+        };
+        let call = self.0.lock().iter().find(is_caller)?.clone();
+        call.advance(Stage::Arrived);
+        let mut state = call.state.lock();
+        call.changed.wait_while(&mut state, |state| state.is_wanted && state.stage == Stage::Arrived);
+        Some(if let Stage::Answered(reply) = &state.stage { Ok(reply.clone()) } else { Err(Errno::CANCELED) })
+    }
+}
+
+impl OwnCall {
+    fn make(&self, mount_point: &std::path::Path) -> Result<()> {
+        let file = open_node(mount_point, self.node)?;
+        self.advance(Stage::Calling { thread: rustix::thread::gettid().as_raw_pid() as u32 });
+        match self.means {
+            Means::Chown => chownat(file, "", None, None, AtFlags::EMPTY_PATH),
+            Means::Stat => {
+                statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).map(drop)
+            }
+        }
+    }
+
+    fn advance(&self, stage: Stage) {
+        self.state.lock().stage = stage;
+        self.changed.notify_all();
+    }
+}
+
+impl Settle {
+    /// Returns whether the request has arrived within `limit`. It cannot while another call has the inode lock. Fails with
+    /// `ESTALE` if the kernel does not have the node.
+    pub fn await_request(&self, limit: Duration) -> Result<bool> {
+        let mut state = self.0.state.lock();
+        self.0.changed.wait_while_for(&mut state, |state| state.stage.is_on_its_way(), limit);
+        match state.stage {
+            Stage::Returned(outcome) => outcome.and(Err(Errno::IO)),
+            ref stage => Ok(*stage == Stage::Arrived),
+        }
+    }
+
+    /// Answers the request, which must have arrived, and waits until the kernel has acted on `reply`. If the size changes,
+    /// the kernel first waits for the file's page reads and write-backs.
+    pub fn apply(self, reply: Vec<u8>) -> Result<()> {
+        let mut state = self.0.state.lock();
+        if state.stage == Stage::Arrived {
+            state.stage = Stage::Answered(reply);
+            self.0.changed.notify_all();
+        }
+        loop {
+            match state.stage {
+                Stage::Returned(outcome) => return outcome,
+                _ => self.0.changed.wait(&mut state),
+            }
+        }
+    }
+}
+
+impl Drop for Settle {
+    fn drop(&mut self) {
+        self.0.state.lock().is_wanted = false;
+        self.0.changed.notify_all();
+    }
+}
