@@ -21,7 +21,9 @@ use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::{Device, MappedNodes, reply_memory, slots};
+use crate::fuse::own_mount::OwnMount;
+use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
+use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::privileges::{check_privileges, proc_id};
@@ -94,6 +96,14 @@ fn check_credentials_are_elsewhere(config: &Config) -> Result<()> {
     Ok(())
 }
 
+/// A filter of system calls, or an old kernel, can forbid what the capabilities allow.
+fn check_own_calls() -> Result<()> {
+    let open = std::thread::Builder::new().spawn(|| own_calls::open_node(ROOT_NODE).map(drop))?;
+    let outcome = open.join().expect("opening does not panic");
+    outcome
+        .context("the mount cannot open its own files, for which it needs close_range and open_by_handle_at")
+}
+
 impl Server {
     fn start(config: Config, settings: String, role: &str, link: &Link) -> Result<Self> {
         catena_wire::prioritise_connections();
@@ -156,10 +166,16 @@ impl Server {
         let slots = slots::open(&slots_file).context("cannot map the request slots")?;
         let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-        let adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
-        // The supervisor has resolved the path. As it was given, it may not lead into the mount: `.` does not.
-        let resolved = mount.as_ref().map(|mount| OsStr::from_bytes(&mount.path).into());
-        adapter.set_root(root, resolved.unwrap_or(config.mount_point));
+        let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
+        adapter.is_read_only = options.read_only;
+        adapter.set_root(root);
+        let makes_own_calls = check_privileges().is_ok();
+        if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
+            let (mount_point, number) = (OsStr::from_bytes(&mount.path).into(), mount.device_number);
+            let own =
+                OwnMount { mount_point, number, device: device.clone(), is_read_only: options.read_only };
+            own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
+        }
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
         if let Some(mount) = mount {
@@ -177,6 +193,9 @@ impl Server {
             )?;
         }
         let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
+        if role == FIRST && makes_own_calls {
+            check_own_calls()?;
+        }
         Ok(Self { client, table, workers })
     }
 

@@ -1,13 +1,14 @@
-//! Refuses *hidden callers*: processes outside the mount's PID namespace, which the kernel reports as thread 0.
+//! Refuses changes to a read-only mount, and the calls of hidden callers.
 //!
-//! The mount could neither tell such callers apart nor inspect them, and so would have to guess what their calls mean.
+//! A *hidden caller* is outside the mount's PID namespace, so the kernel reports it as thread 0. The mount could neither
+//! tell such callers apart nor inspect them, and would have to guess what their calls mean.
 //! No other module meets one, except on a mount of a snapshot, or in a request that only finishes what a visible caller began.
 
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, is_warning_due, is_write_back};
 use crate::fuse::Request;
-use crate::fuse::abi::{LockIn, opcode::*};
+use crate::fuse::abi::{LockIn, OpenIn, opcode::*};
 use crate::kernel::nodes::ROOT_NODE;
 
 const HIDDEN_THREAD: u32 = 0;
@@ -15,6 +16,9 @@ const HIDDEN_THREAD: u32 = 0;
 impl Adapter {
     /// Call first, for every request.
     pub(super) fn admit(&self, request: &Request) -> Result<()> {
+        if self.is_read_only && is_change(request)? {
+            return Err(Errno::ROFS);
+        }
         if request.header.pid != HIDDEN_THREAD || needs_no_caller(request)? || self.is_of_snapshot() {
             return Ok(());
         }
@@ -42,6 +46,15 @@ fn needs_no_caller(request: &Request) -> Result<bool> {
         FORGET | BATCH_FORGET | RELEASE | RELEASEDIR | FLUSH | FSYNC | SYNCFS | DESTROY => true,
         WRITE => is_write_back(&arguments.take()?),
         SETLK | SETLKW => arguments.take::<LockIn>()?.lock.kind == libc::F_UNLCK,
+        _ => false,
+    })
+}
+
+fn is_change(request: &Request) -> Result<bool> {
+    Ok(match request.header.opcode {
+        OPEN => request.arguments.clone().take::<OpenIn>()?.flags & (libc::O_ACCMODE | libc::O_TRUNC) != 0,
+        CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 => true,
+        SETATTR | SETXATTR | REMOVEXATTR => true,
         _ => false,
     })
 }

@@ -198,19 +198,18 @@ impl Growth {
     }
 
     /// `None` also during a handover, which would leave the mount's own requests waiting.
-    pub fn remembered_size(&self, inode: InodeId, node: u64) -> Option<u64> {
-        let mount_point = self.inode_locks.mount_point.get().filter(|_| !self.is_quiescing.load(Relaxed))?;
-        remembered_size(mount_point, node, inode.0)
+    pub fn remembered_size(&self, _inode: InodeId, node: u64) -> Option<u64> {
+        (!self.is_quiescing.load(Relaxed)).then(|| remembered_size(node))?
     }
 
     /// See [`Files::is_call_unfinished`].
     pub fn is_call_unfinished(
         &self,
-        inode: InodeId,
+        _inode: InodeId,
         node: u64,
         is_wanted: impl FnOnce(LastPart) -> bool,
     ) -> bool {
-        let size = || remembered_size(self.inode_locks.mount_point.get()?, node, inode.0);
+        let size = || remembered_size(node);
         self.files.is_call_unfinished(node, is_wanted, size)
     }
 }

@@ -32,7 +32,6 @@ mod write;
 mod write_backs;
 mod zeroing;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
@@ -78,6 +77,7 @@ const AMBIGUOUS: Errno = Errno::INTR;
 /// Serves FUSE requests with one [`Client`], and tracks what the kernel has cached.
 pub struct Adapter {
     pub client: Client,
+    pub is_read_only: bool,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
@@ -151,6 +151,7 @@ impl Adapter {
             device,
             mapped: Arc::new(MappedNodes::create()?),
             client,
+            is_read_only: false,
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
@@ -179,9 +180,7 @@ impl Adapter {
     }
 
     /// Makes `directory` the mount's root. Call it before the first request.
-    pub fn set_root(&self, directory: InodeId, mount_point: PathBuf) {
-        self.growth.inode_locks.mount_point.get_or_init(|| mount_point.clone());
-        self.mover.mount_point.get_or_init(|| mount_point);
+    pub fn set_root(&self, directory: InodeId) {
         self.nodes.set_root(directory);
     }
 

@@ -8,7 +8,6 @@
 //! A regular file would get [a new node](crate::kernel::files) instead, for which the kernel unmounts whatever is mounted
 //! on the file. So its `LOOKUP` makes the same calls, unless the file is open: writes could defeat every attempt.
 
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -32,9 +31,8 @@ impl Adapter {
             && header.uid != 0
             && let Some(changed_at) = self.nodes.unapplied_access_change(node)
             && geteuid().is_root()
-            && let Some(mount_point) = self.mover.mount_point.get().cloned()
         {
-            match self.directory_waits.run_for(header.uid, move || Some(fetch_mode(&mount_point, node))) {
+            match self.directory_waits.run_for(header.uid, move || Some(fetch_mode(node))) {
                 // The next request tries again.
                 None | Some(Err(Errno::AGAIN)) => return,
                 Some(Err(errno)) => tracing::debug!("the kernel may keep a directory's old mode: {errno}"),
@@ -67,9 +65,10 @@ impl Adapter {
     /// Returns whether the kernel now has the owners and the mode of `found`, or `None` if that cannot be learned.
     fn apply_file_mode(&self, node: u64, header: InHeader, found: &Attributes) -> Option<bool> {
         // A handover would leave the thread's requests waiting.
-        let mount_point =
-            self.mover.mount_point.get().filter(|_| !self.growth.is_quiescing.load(Relaxed))?.clone();
-        let kept = self.own_stats.run_for(header.uid, move || fetch_mode(&mount_point, node).ok())?;
+        if self.growth.is_quiescing.load(Relaxed) {
+            return None;
+        }
+        let kept = self.own_stats.run_for(header.uid, move || fetch_mode(node).ok())?;
         let access = (kept.stx_mode & 0o777, kept.stx_uid, kept.stx_gid);
         // The mount point may be covered by another file system.
         (kept.stx_ino == found.inode.0).then_some(access == (found.permissions & 0o777, found.uid, found.gid))
@@ -77,8 +76,8 @@ impl Adapter {
 }
 
 /// Returns what the kernel has. Call on a thread that does nothing else. Fails with `EAGAIN` if the mode keeps changing.
-fn fetch_mode(mount_point: &Path, node: u64) -> Result<Statx> {
-    let opened = open_node(mount_point, node)?;
+fn fetch_mode(node: u64) -> Result<Statx> {
+    let opened = open_node(node)?;
     let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID | StatxFlags::INO;
     let status = |flags| statx(&opened, "", AtFlags::EMPTY_PATH | flags, wanted);
     let access = |it: &Statx| (it.stx_mode, it.stx_uid, it.stx_gid);

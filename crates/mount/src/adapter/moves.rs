@@ -1,14 +1,13 @@
 //! Makes the kernel move its record of a directory that another host has moved, so that `..` leads to the new parent.
 //!
 //! Only a lookup in the new parent can do that. But each path that starts in the directory begins with a `GETATTR` for
-//! it, and the kernel reads `..` after the reply. So before replying, a thread of the mount makes that lookup itself,
-//! through the mount point. This needs no knowledge of the caller. If it fails, [`super::parents`] refuses the path.
+//! it, and the kernel reads `..` after the reply. So before replying, a thread of the mount makes that lookup itself.
+//! If it fails, [`super::parents`] refuses the path.
 
 use std::ffi::OsStr;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use catena_client::{Attributes, Client, InodeId, Kind, VolumeId};
@@ -19,6 +18,7 @@ use rustix::io::{Errno, Result};
 use super::attributes::entry_reply;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
+use crate::fuse::own_mount::open_root;
 use crate::kernel::nodes::{Dentry, MAX_MOVE_DEPTH, Nodes, ROOT_NODE};
 
 /// The kernel gives `ESTALE` if a rename on this host holds a lock that the move needs.
@@ -29,7 +29,6 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Mover {
     client: Client,
     nodes: Arc<Nodes>,
-    pub mount_point: OnceLock<PathBuf>,
     turn: Mutex<()>,
     current: Mutex<Option<Move>>,
 }
@@ -56,13 +55,7 @@ enum Place {
 
 impl Mover {
     pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
-        Self {
-            client,
-            nodes,
-            mount_point: OnceLock::new(),
-            turn: Mutex::default(),
-            current: Mutex::default(),
-        }
+        Self { client, nodes, turn: Mutex::default(), current: Mutex::default() }
     }
 
     /// The directory's node, if this lookup is the one that moves it.
@@ -150,11 +143,8 @@ impl Mover {
         Ok(names)
     }
 
-    /// Opens a directory through the mount point.
     fn open(&self, names: &[Vec<u8>]) -> Result<OwnedFd> {
-        let mount_point = self.mount_point.get().ok_or(Errno::XDEV)?;
-        let root = rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        names.iter().rev().try_fold(root, |directory, name| open_child(&directory, name))
+        names.iter().rev().try_fold(open_root()?, |directory, name| open_child(&directory, name))
     }
 
     /// Returns the parent. Fails with `ESTALE` if another attempt may work.

@@ -5,8 +5,6 @@
 //! calls `statx` on the file, until the kernel has applied one of those replies. `statx` does not need the inode lock,
 //! which the caller has.
 
-use std::path::Path;
-
 use catena_client::Attributes;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::{Errno, Result};
@@ -29,18 +27,15 @@ impl Adapter {
 
     /// The caller must hold nothing that a `GETATTR` could wait for.
     pub(super) fn apply_smaller_size(&self, node: u64, header: InHeader) {
-        if let Some(mount_point) = self.mover.mount_point.get().cloned()
-            && let Some(Err(errno)) =
-                self.own_stats.run_for(header.uid, move || Some(fetch_size(&mount_point, node)))
-        {
+        if let Some(Err(errno)) = self.own_stats.run_for(header.uid, move || Some(fetch_size(node))) {
             tracing::debug!("the kernel may keep a file's old size: {errno}");
         }
     }
 }
 
 /// Call on a thread that does nothing else.
-fn fetch_size(mount_point: &Path, node: u64) -> Result<()> {
-    let file = open_node(mount_point, node)?;
+fn fetch_size(node: u64) -> Result<()> {
+    let file = open_node(node)?;
     let size = |flags| statx(&file, "", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).map(|it| it.stx_size);
     let mut largest = 0;
     for _ in 0..MAX_ATTEMPTS {

@@ -7,7 +7,6 @@
 //! one page at a time. So the file stays open for a moment, in which nobody can take such a lease.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
@@ -87,12 +86,11 @@ impl Splices {
         idle.iter().position(|file| file.node == node).map(|index| idle.swap_remove(index))
     }
 
-    fn open(&self, mount_point: &Path, inode: InodeId, node: u64) -> Option<OwnFile> {
-        // Only root may open a file handle.
-        if !rustix::process::geteuid().is_root() || self.threads.lock().len() >= MAX_OPEN_FILES {
+    fn open(&self, inode: InodeId, node: u64) -> Option<OwnFile> {
+        if self.threads.lock().len() >= MAX_OPEN_FILES {
             return None;
         }
-        let (pipe, threads, mount_point) = (Pipe::new().ok()?, self.threads.clone(), mount_point.to_owned());
+        let (pipe, threads) = (Pipe::new().ok()?, self.threads.clone());
         let (writer, (copying, copied)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
         let ((wanted, jobs), (finish, spliced)) = (channel(), channel());
         let work = move || {
@@ -105,7 +103,7 @@ impl Splices {
                 if file_leases::may_have_lease(inode.0) {
                     return Err(Errno::WOULDBLOCK);
                 }
-                let file = open_by_handle(&mount_point, node, libc::O_RDONLY | libc::O_NONBLOCK)?;
+                let file = open_by_handle(node, libc::O_RDONLY | libc::O_NONBLOCK)?;
                 is_ours().then_some(()).ok_or(Errno::XDEV)?;
                 while let Ok((offset, length)) = jobs.recv_timeout(2 * MAX_IDLE) {
                     let _ = finish.send(splice_into(writer, file.as_fd(), offset, length));
@@ -131,10 +129,7 @@ impl Adapter {
         if is_paused || splices.is_quiescing.load(Relaxed) {
             return None;
         }
-        let mount_point = self.mover.mount_point.get()?;
-        let file = splices
-            .take_idle(node)
-            .or_else(|| may_open.then(|| splices.open(mount_point, inode, node))?)?;
+        let file = splices.take_idle(node).or_else(|| may_open.then(|| splices.open(inode, node))?)?;
         let _ = file.wanted.send((offset, written.len()));
         let outcome = splices.wait(&file.spliced);
         let is_kept = outcome == Some(Ok(written.len()))

@@ -12,6 +12,7 @@ mod inspections;
 mod mapped_nodes;
 mod mount_point;
 pub mod own_calls;
+pub mod own_mount;
 mod read_ahead;
 pub mod reply_memory;
 mod request;

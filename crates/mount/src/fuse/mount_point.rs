@@ -4,7 +4,7 @@ use std::ffi::CString;
 use std::fs::OpenOptions;
 use std::io::{ErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -41,7 +41,7 @@ impl DeviceNumber {
 
     /// `None` unless Catena is mounted there. Sends no request to the mount.
     pub fn of_mount_on(path: &Path) -> Option<Self> {
-        let Self(major, minor) = Self::at(path).ok()?;
+        let Self(major, minor) = Self::at(CWD, path).ok()?;
         let (mounts, numbers) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("{major}:{minor}"));
         let has_type =
             |line: &str| FILE_SYSTEM_TYPES.iter().any(|kind| line.contains(&format!(" - {kind} ")));
@@ -50,8 +50,9 @@ impl DeviceNumber {
     }
 
     /// Sends no request to the mount.
-    fn at(path: &Path) -> std::io::Result<Self> {
-        let root = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    pub(super) fn at(directory: impl AsFd, path: &Path) -> std::io::Result<Self> {
+        let root =
+            statx(directory, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         Ok(Self(root.stx_dev_major, root.stx_dev_minor))
     }
 }
@@ -102,7 +103,7 @@ impl MountPoint {
             Err(error) => Err(error.into()),
         };
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
-        let mounted = Mounted { device: DeviceNumber::at(&self.path).ok(), path: Some(self.path) };
+        let mounted = Mounted { device: DeviceNumber::at(CWD, &self.path).ok(), path: Some(self.path) };
         let device = Device::negotiate(descriptor, page_limit)?;
         if let Some(Err(error)) = as_block {
             tracing::warn!(
@@ -140,7 +141,7 @@ impl Mounted {
     }
 
     pub fn device_number(&self) -> std::io::Result<DeviceNumber> {
-        self.device.map_or_else(|| DeviceNumber::at(self.path()), Ok)
+        self.device.map_or_else(|| DeviceNumber::at(CWD, self.path()), Ok)
     }
 
     pub fn read_ahead_setting(&self) -> Option<ReadAheadSetting> {
@@ -161,7 +162,7 @@ impl Mounted {
 impl Drop for Mounted {
     fn drop(&mut self) {
         let Some(path) = self.path.as_deref().filter(|path| is_catena(path)) else { return };
-        if self.device.zip(DeviceNumber::at(path).ok()).is_some_and(|(own, found)| own != found) {
+        if self.device.zip(DeviceNumber::at(CWD, path).ok()).is_some_and(|(own, found)| own != found) {
             return;
         }
         if is_mounted_as(path, BLOCK_TYPE) {

@@ -1,17 +1,17 @@
-//! System calls that the mount makes on its own files, for effects that no message to the kernel has. They need root.
+//! System calls that the mount makes on its own files, for effects that no message to the kernel has.
 
 use std::collections::HashMap;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::{Errno, Result};
-use rustix::process::{chdir, geteuid};
+use rustix::process::{chdir, fchdir};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::own_mount::open_root;
 use super::with_deadline;
 
 /// The type of FUSE's file handles, from `linux/exportfs.h`.
@@ -22,17 +22,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Opens a node with `O_PATH`. Unlike a path, a file handle needs no lock that a caller may hold, and reaches a node that
 /// has lost its name. Call on a thread that does nothing else.
-pub fn open_node(mount_point: &Path, node: u64) -> Result<OwnedFd> {
+pub fn open_node(node: u64) -> Result<OwnedFd> {
     close_descriptors_except(None)?;
-    open_by_handle(mount_point, node, libc::O_PATH)
+    open_by_handle(node, libc::O_PATH)
 }
 
 /// The size that the kernel remembers for a node at this moment.
-pub fn remembered_size(mount_point: &Path, node: u64, inode: u64) -> Option<u64> {
-    let (mount_point, flags) = (mount_point.to_owned(), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
-    let look = move || statx(open_node(&mount_point, node)?, "", flags, StatxFlags::SIZE | StatxFlags::INO);
-    // The mount point may be covered by another file system.
-    with_deadline(look)?.ok().filter(|status| status.stx_ino == inode).map(|status| status.stx_size)
+pub fn remembered_size(node: u64) -> Option<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let look = move || statx(open_node(node)?, "", flags, StatxFlags::SIZE);
+    with_deadline(look)?.ok().map(|status| status.stx_size)
 }
 
 /// Gives this thread a table of descriptors of its own. It must use only `kept`, and those that it opens from here on.
@@ -50,10 +49,10 @@ pub fn close_descriptors_except(kept: Option<RawFd>) -> Result<()> {
 }
 
 /// Call after [`close_descriptors_except`].
-pub fn open_by_handle(mount_point: &Path, node: u64, flags: i32) -> Result<OwnedFd> {
+pub fn open_by_handle(node: u64, flags: i32) -> Result<OwnedFd> {
     // SAFETY: only the working directory is unshared.
     unsafe { unshare_unsafe(UnshareFlags::FS) }?;
-    chdir(mount_point)?;
+    fchdir(open_root()?)?;
     // A `struct file_handle`: the length and the type, and then the node and its generation.
     let mut handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, 0];
     let flags = flags | libc::O_CLOEXEC;
@@ -78,7 +77,6 @@ fn check(result: libc::c_long) -> Result<libc::c_long> {
 /// request counts as proof, so a mount point that leads elsewhere does no harm.
 #[derive(Default)]
 pub struct InodeLocks {
-    pub mount_point: OnceLock<PathBuf>,
     /// By node, so that each has at most one thread waiting in the kernel.
     attempts: Mutex<HashMap<u64, Arc<Attempt>>>,
 }
@@ -115,13 +113,12 @@ impl InodeLocks {
     }
 
     fn join(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
-        let mount_point = self.mount_point.get().filter(|_| geteuid().is_root())?.clone();
         let mut attempts = self.attempts.lock();
         if attempts.get(&node).is_none_or(|attempt| attempt.state.lock().has_ended) {
             let attempt = Arc::<Attempt>::default();
             let (locks, own) = (self.clone(), attempt.clone());
             let ask = move || {
-                if let Ok(file) = open_node(&mount_point, node) {
+                if let Ok(file) = open_node(node) {
                     let _ = rustix::fs::removexattr(
                         format!("/proc/thread-self/fd/{}", file.as_raw_fd()),
                         LOCK_XATTR,

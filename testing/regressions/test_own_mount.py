@@ -1,0 +1,64 @@
+"""A mount reaches its own files wherever its mount point has gone, and still ends when nobody uses it."""
+
+import errno
+import os
+
+import pytest
+from harness import Lab, attempt, eventually, expect, read_file, write_file
+
+KINDS = {"fuseblk": [], "plain": ["--syncfs=false"], "read-only": ["--read-only"]}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("fate", ["covered", "moved", "detached"])
+def test_a_mount_corrects_its_kernel_although_its_mount_point_is_gone(lab: Lab, fate: str, kind: str) -> None:
+    lab.up(mounts=1)
+    for parent in ("old", "new"):
+        lab.path(0, parent).mkdir()
+        write_file(lab.path(0, f"{parent}/name"), parent.encode())
+    lab.path(0, "old/job").mkdir()
+    mount = lab.mount(point := lab.scratch / "point", *KINDS[kind])
+    job = os.open(point / "old/job", os.O_RDONLY)
+    (elsewhere := lab.scratch / "elsewhere").mkdir()
+    command, left = {
+        "covered": (["mount", "-t", "tmpfs", "cover", point], [point, point]),
+        "moved": (["mount", "--move", point, elsewhere], [elsewhere]),
+        "detached": (["umount", "--lazy", point], []),
+    }[fate]
+    lab.run(*command)
+    # Only a lookup by the mount itself tells the kernel of the directory's new parent.
+    os.rename(lab.path(0, "old/job"), lab.path(0, "new/job"))
+    found = attempt(read_file, f"/proc/self/fd/{job}/../name")
+    expect(found == b"new", f"../name gives {found!r}")
+    os.close(job)
+    for path in left:
+        lab.run("umount", path)
+    expect(eventually(mount.has_ended), "the mount's processes outlive it")
+
+
+def test_a_read_only_mount_changes_nothing_through_a_writable_bind_mount(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), b"data")
+    lab.mount(point := lab.scratch / "point", "--read-only")
+    assert os.statvfs(point).f_flag & os.ST_RDONLY
+    (bound := lab.scratch / "bound").mkdir()
+    lab.run("mount", "--bind", point, bound)
+    lab.run("mount", "-o", "remount,bind,rw", bound)
+    file, new = bound / "file", bound / "new"
+    calls = [
+        (os.open, file, os.O_WRONLY),
+        (os.open, file, os.O_RDONLY | os.O_TRUNC),
+        (os.open, new, os.O_CREAT),
+        (os.truncate, file, 0),
+        (os.chmod, file, 0),
+        (os.setxattr, file, "user.name", b""),
+        (os.mkdir, new),
+        (os.mkfifo, new),
+        (os.symlink, file, new),
+        (os.link, file, new),
+        (os.rename, file, new),
+        (os.unlink, file),
+    ]
+    errors = [getattr(attempt(*call), "errno", None) for call in calls]
+    expect(errors == [errno.EROFS] * len(calls), f"the calls give {errors}")
+    expect(read_file(file) == b"data", "the file has changed")
