@@ -18,8 +18,7 @@ impl Adapter {
         limit: Duration,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Option<Attributes>> {
-        let settle =
-            self.settles.begin(self.mover.mount_point.get().ok_or(Errno::IO)?.clone(), node, Means::Chown)?;
+        let settle = self.settles.begin(node, Means::Chown)?;
         if !settle.await_request(limit)? {
             return Ok(None);
         }

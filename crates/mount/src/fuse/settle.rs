@@ -67,12 +67,7 @@ impl Stage {
 
 impl Settles {
     /// Waits for nothing. A thread cannot be called back from its wait for the lock, so one that was given up is used again.
-    pub fn begin(
-        self: &Arc<Self>,
-        mount_point: std::path::PathBuf,
-        node: u64,
-        means: Means,
-    ) -> Result<Settle> {
+    pub fn begin(self: &Arc<Self>, node: u64, means: Means) -> Result<Settle> {
         let mut calls = self.0.lock();
         for call in calls.iter().filter(|call| (call.node, call.means) == (node, means)) {
             let mut state = call.state.lock();
@@ -84,7 +79,7 @@ impl Settles {
         let call = Arc::new(OwnCall { node, means, state, changed: Condvar::new() });
         let (settles, own) = (self.clone(), call.clone());
         let run = move || {
-            own.advance(Stage::Returned(own.make(&mount_point)));
+            own.advance(Stage::Returned(own.make()));
             settles.0.lock().retain(|call| !Arc::ptr_eq(call, &own));
         };
         std::thread::Builder::new().name("settle".into()).spawn(run).map_err(|_| Errno::NOMEM)?;
@@ -112,8 +107,8 @@ impl Settles {
 }
 
 impl OwnCall {
-    fn make(&self, mount_point: &std::path::Path) -> Result<()> {
-        let file = open_node(mount_point, self.node)?;
+    fn make(&self) -> Result<()> {
+        let file = open_node(self.node)?;
         self.advance(Stage::Calling { thread: rustix::thread::gettid().as_raw_pid() as u32 });
         match self.means {
             Means::Chown => chownat(file, "", None, None, AtFlags::EMPTY_PATH),
