@@ -533,6 +533,33 @@ def test_an_old_block_that_has_the_same_checksum_is_repaired_after_a_power_cut_t
     expect_only_copy_is_whole(lab, versions[-1], "storage-0")
 
 
+def test_a_repair_takes_no_block_of_a_write_that_the_chain_went_on_without(lab):
+    lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
+    kept, dropped = sealed_records(2 * BLOCK) + os.urandom(6 * BLOCK), sealed_records(2 * BLOCK)
+    write_file(lab.path(0, "file"), kept)
+    *others, tail = lab.members("file")
+    lab.copy_disks(*others)
+    write_file(lab.path(0, "file"), dropped, 0)
+    time.sleep(1.5)  # Nothing shows when the commit has been recorded.
+    lab.power_cut(*others, tail)
+    lab.roll_back(*others)
+    lab.each("start", *others)
+
+    def trust():
+        lab.admin("trust", "--drives-are-current", check=False)
+        return later.has_ended(2)
+
+    later = in_thread(write_file, lab.path(0, "file"), os.urandom(2 * BLOCK), 6 * BLOCK)
+    wait_until(trust, "the chain takes writes", 60)
+    later.result()
+    for server in others:
+        corrupt(lab, server, kept, 0)
+    assert isinstance(attempt(read_file, lab.path(1, "file"), 0, BLOCK), OSError)
+    lab.each("start", tail)
+    is_taken = eventually(lambda: attempt(read_file, lab.path(1, "file"), 0, BLOCK) == dropped[:BLOCK], 8)
+    expect(not is_taken, "a read gives a block of the dropped write")
+
+
 def test_a_joiner_that_has_patched_a_corrupt_block_saves_that_before_it_is_a_member(lab):
     data, (*_, tail) = store(lab)
     lab.kill(tail)

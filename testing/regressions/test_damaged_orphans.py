@@ -22,13 +22,8 @@ from harness import (
 OFFSET, LENGTH = 100 * KIB, 40 * KIB
 
 
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
 class Overwrite:
@@ -37,7 +32,6 @@ class Overwrite:
     def __init__(self, lab, reach):
         self.lab, self.old, self.patch = lab, os.urandom(MIB), os.urandom(LENGTH)
         self.new = self.old[:OFFSET] + self.patch + self.old[OFFSET + LENGTH :]
-        self.checksum = crc32c(self.new[96 * KIB : 128 * KIB])
         lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
         write_file(lab.path(0, "file"), self.old)
         self.members = lab.members("file")
@@ -48,8 +42,8 @@ class Overwrite:
         wait_until(lambda: all(map(self.is_staged_on, self.members[:reach])), "the write is staged")
 
     def is_staged_on(self, server):
-        """The log's record of the write has the checksums of its blocks."""
-        return self.checksum in (self.lab.drive(server) / "log-mirror").read_bytes()
+        """The log's record of the write has the range that it changes."""
+        return varint(OFFSET) + varint(OFFSET + LENGTH) in (self.lab.drive(server) / "log-mirror").read_bytes()
 
     def corrupt(self, server, block=0):
         self.lab.flip_bit(server, self.patch[block * 32 * KIB :][:64])

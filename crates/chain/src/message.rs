@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use catena_types::{
-    ChainId, ChainVersion, ChunkId, ChunkState, Patch, Payload, RangeDigest, TargetId, Version,
+    ChainId, ChainVersion, Check, ChunkId, ChunkState, Patch, Payload, RangeDigest, TargetId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,14 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    /// The chunk that the checks of the message's payload are bound to.
+    pub fn chunk_of_payload(&self) -> ChunkId {
+        match self.message {
+            Message::Stage(Stage { chunk, .. }) | Message::Copy { chunk, .. } => chunk,
+            _ => ChunkId::default(),
+        }
+    }
+
     /// The parts of the chunk that go with a copy, end to end. No other message has any.
     pub fn copied_ranges(&self) -> Vec<Range<u32>> {
         match &self.message {
@@ -48,16 +56,19 @@ pub enum CopyScope {
         /// one, and the rest must read as corrupt there too: holding the chunk back would keep the rest of its chain
         /// from ever being copied.
         lost_blocks: Vec<u32>,
-        /// The checksum that each of them should have. The previous release sends none.
-        #[serde(default)]
+        /// The CRCs among `lost_checks`, for the previous release, which sends only these.
         lost_checksums: Vec<u32>,
+        /// The check that each lost block should have.
+        #[serde(default)]
+        lost_checks: Vec<Check>,
     },
     /// The ranges that [`ChunkState::changed_since`] gives for the joiner's committed version, end to end.
     Since(Version),
 }
 
 impl CopyScope {
-    pub const WHOLE: Self = Self::Whole { lost_blocks: Vec::new(), lost_checksums: Vec::new() };
+    pub const WHOLE: Self =
+        Self::Whole { lost_blocks: Vec::new(), lost_checksums: Vec::new(), lost_checks: Vec::new() };
 
     /// The parts of the chunk that the payload holds.
     fn ranges(&self, state: &ChunkState) -> Vec<Range<u32>> {

@@ -24,7 +24,7 @@ const FILE_BYTES: usize = 1024 * MIB;
 struct Corpus {
     file: std::fs::File,
     bytes: catena_types::Buffer,
-    checksums: Vec<u32>,
+    checks: Vec<Check>,
 }
 
 fn main() -> io::Result<()> {
@@ -138,7 +138,11 @@ impl Corpus {
         rand::fill(&mut bytes[..]);
         let mut file = tempfile::tempfile()?;
         file.write_all(&bytes)?;
-        Ok(Self { file, checksums: bytes.chunks(BLOCK).map(checksum).collect(), bytes })
+        Ok(Self {
+            file,
+            checks: bytes.chunks(BLOCK).map(|block| Check::of(CheckKind::Xxh3, block)).collect(),
+            bytes,
+        })
     }
 }
 
@@ -149,18 +153,19 @@ impl LaneHandler for Corpus {
         };
         let (offset, length) = read.span(CHUNK_BYTES);
         let start = read.chunk.index as usize * CHUNK + offset as usize;
-        let checksums = self.checksums[start / BLOCK..][..length as usize / BLOCK].to_vec();
-        let (version, chunk_length) = (Version::default(), CHUNK_BYTES);
-        lane.queue(&Response::Data(Data {
-            version,
-            chunk_length,
+        let checks = self.checks[start / BLOCK..][..length as usize / BLOCK].iter().copied();
+        let data = Data {
+            version: Version::default(),
+            chunk_length: CHUNK_BYTES,
             offset,
             length,
-            checksums,
-            queue_depth: 0,
-            was_cached: false,
-            wants_ack: false,
-        }))?;
+            ..Data::default()
+        };
+        lane.queue(&Response::Data(data.with_checks(Checks::bind(
+            read.chunk,
+            offset / BLOCK as u32,
+            checks,
+        ))))?;
         let mut slices = &mut [io::IoSlice::new(&self.bytes[start..][..length as usize])][..];
         while !lane.try_lend_slices(&mut slices)? {
             lane.wait_until_writable()?;

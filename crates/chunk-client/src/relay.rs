@@ -140,9 +140,11 @@ pub(crate) fn deliver(
     let (request, bytes, deadline) = match write {
         None => (Request::Ping, &[][..], Deadline::within(PING_TIMEOUT)),
         Some(relayed) if !is_well_formed(relayed) => return None,
-        Some(RelayedWrite { write, checksums, bytes }) => {
-            (Request::Write { route, write: *write, checksums: checksums.clone() }, &bytes[..], deadline)
-        }
+        Some(RelayedWrite { write, checksums, bytes, checks }) => (
+            Request::Write { route, write: *write, checksums: checksums.clone(), checks: checks.clone() },
+            &bytes[..],
+            deadline,
+        ),
     };
     match Call::start(shared, address, request, bytes).ok()?.complete(deadline, || head().is_some()) {
         Ok(CallOutcome::Answered(response)) => Some(response),
@@ -167,7 +169,12 @@ mod tests {
             let request = RequestId { client: ClientId(1), sequence: 1 };
             let chunk = ChunkId { inode: InodeId(2), generation: 1, index: 0 };
             let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
-            is_well_formed(&RelayedWrite { write, checksums: vec![0], bytes: vec![0; length].into() })
+            is_well_formed(&RelayedWrite {
+                write,
+                checksums: Vec::new(),
+                checks: vec![0],
+                bytes: vec![0; length].into(),
+            })
         };
         let patch = Operation::Patch { patch: Patch::overwrite(0, 10), create: true };
         assert_eq!([9, 10, 11].map(|length| is_passed_on(patch, length)), [false, true, false]);

@@ -8,8 +8,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use catena_types::{
-    BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Patch, Payload,
-    Refusal, RequestId, Version, Write,
+    BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, CheckKind, ChunkId, ClientId, Epoch, Member, Operation, Patch,
+    Payload, Refusal, RequestId, Version, Write,
 };
 use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Read, Request, Response};
@@ -104,6 +104,11 @@ fn write_with_retries(
         }
         shared.table.pause(&chain, backoff.next_pause() + writing.pause_for_busy_head(), deadline)?;
     }
+}
+
+/// Servers take either kind, so it does no harm to learn of a new level late.
+fn check_kind(shared: &Shared) -> CheckKind {
+    CheckKind::at(shared.table.level().level().unwrap_or_default())
 }
 
 struct Writing<'a> {
@@ -202,8 +207,8 @@ impl<'a> Writing<'a> {
 
     fn send_through_meta(&mut self, chain: &Chain, head: Member) -> CallOutcome {
         let (write, payload) = (self.next_attempt(chain), self.change.payload);
-        let write =
-            RelayedWrite { write, checksums: payload.checksums().into(), bytes: payload.bytes().clone() };
+        let (checksums, checks) = payload.checks(check_kind(self.shared), write.chunk).into_fields();
+        let write = RelayedWrite { write, checksums, checks, bytes: payload.bytes().clone() };
         relay::send(self.shared, route(chain, head), write, self.deadline)
     }
 
@@ -249,8 +254,7 @@ impl<'a> Writing<'a> {
     ) -> Result<CallOutcome, Error> {
         let (shared, payload) = (self.shared, self.change.payload);
         let start = |entry: Member| {
-            let request =
-                Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
+            let request = Request::write(route(chain, entry), write, payload, check_kind(shared));
             Call::start(shared, entry.address, request, payload.bytes()).ok()
         };
         let mut permit = None;

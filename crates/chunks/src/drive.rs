@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use catena_types::heartbeat::{ChainInventory, Lineage, NewestVersions, TermPosition, VolumeLineages};
 use catena_types::{
-    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload, RangeDigest,
-    StagedVersions, TargetId, Version,
+    Buffer, Chain, ChainId, CheckKind, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload,
+    RangeDigest, StagedVersions, TargetId, Version,
 };
 
 use crate::cache::{BlockInfo, Cache};
@@ -18,7 +19,6 @@ use crate::disk::directory::{
     VOLUMES_FILE,
 };
 use crate::disk::faults::FaultyDisk;
-use crate::disk::runs::subtract;
 use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
 use crate::index::{Index, KnownPages};
@@ -28,7 +28,7 @@ use crate::maintenance::Maintenance;
 use crate::patch::{NewVersion, max_bytes};
 use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, NO_CHAIN, Record, encode};
-use crate::{Error, Pinned, Reservation, Result};
+use crate::{Error, PartialCopy, Pinned, Reservation, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
@@ -80,14 +80,6 @@ pub struct Drive {
     id: TargetId,
     commit_sequence_at_open: u64,
     continuity_token: u64,
-}
-
-/// A whole copy of a chunk, but for some blocks.
-pub struct PartialCopy {
-    /// Has filler in place of the lost blocks, which fails their checksums.
-    pub payload: Payload,
-    /// The number of each lost block, and the checksum that it should have.
-    pub lost_blocks: Vec<(u32, u32)>,
 }
 
 impl Drive {
@@ -214,7 +206,14 @@ impl Drive {
     /// From its return on, a release that does not know the level refuses to open the drive. An error leaves the drive
     /// in use.
     pub fn record_format_level(&self, level: FormatLevel) -> std::io::Result<()> {
-        self.engine.directory.write_sidecar(FORMAT_LEVEL_FILE, &level)
+        self.engine.directory.write_sidecar(FORMAT_LEVEL_FILE, &level)?;
+        self.engine.format_level.store(level.0, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The kind of check that the recorded format level gives a new chunk.
+    pub fn check_kind(&self) -> CheckKind {
+        self.engine.check_kind()
     }
 
     /// What was last given to [`Self::record_chains`], unless it has been damaged since.
@@ -640,32 +639,14 @@ impl Drive {
         Ok(self.engine.lock_chunk(key, |_| true)?.expect("any entry is wanted"))
     }
 
-    fn write_whole(&self, (chain, chunk): Key, state: ChunkState, payload: &Payload) -> Result<Arc<Record>> {
+    pub(crate) fn write_whole(
+        &self,
+        (chain, chunk): Key,
+        state: ChunkState,
+        payload: &Payload,
+    ) -> Result<Arc<Record>> {
         let reservation = self.reserve(chain, chunk, Patch::replace(state.length))?;
         self.write(reservation, &Record::default(), state, payload)
-    }
-
-    fn replace_with_losses(
-        &self,
-        chunk_lock: ChunkLock<'_>,
-        key: Key,
-        state: ChunkState,
-        copy: &PartialCopy,
-    ) -> Result<()> {
-        let written = self.write_whole(key, state, &copy.payload)?;
-        let mut record = Record::clone(&written);
-        for &(number, checksum) in &copy.lost_blocks {
-            let Some(stored) = record.checksums.get_mut(number as usize) else { continue };
-            stored.0 = checksum;
-            chunk_lock.entry.records().any(|held| record.share_block(number, held));
-        }
-        let unused = subtract(written.runs().collect(), record.runs().collect());
-        chunk_lock.change_durably(Change::Replace(Some(record.into())))?;
-        for run in unused {
-            self.engine.data.cache.forget(&run);
-            self.engine.space.lock().free(run);
-        }
-        Ok(())
     }
 
     /// Puts a new version's bytes in free space. They are durable by the time that its record is.
@@ -685,7 +666,14 @@ impl Drive {
             return Err(Error::Corrupt);
         }
         let read_block = |block| reservation.edge(base, &block);
-        let new_version = NewVersion::new(base, reservation.patch, state, payload, read_block)?;
+        let new_version = NewVersion::new(
+            (reservation.key.1, engine.check_kind()),
+            base,
+            reservation.patch,
+            state,
+            payload,
+            read_block,
+        )?;
         reservation.bytes -= new_version.bytes.len() as u64;
         let runs = engine.space.lock().take(new_version.bytes.len() as u64);
         let is_small_and_new =

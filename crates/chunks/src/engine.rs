@@ -6,10 +6,10 @@
 //! The catalog's lock is never held across I/O.
 
 use std::mem;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use catena_types::ChainId;
+use catena_types::{ChainId, CheckKind, FormatLevel};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
@@ -58,6 +58,8 @@ pub struct Engine {
     /// Held during a checkpoint. It counts the changes that have been moved into the index.
     checkpoint_lock: Mutex<Ticket>,
     commit_sequence: AtomicU64,
+    /// What the directory has recorded.
+    pub format_level: AtomicU16,
     pub watermark: Option<Watermark>,
     pub preallocates: bool,
     failure: OnceLock<Error>,
@@ -109,6 +111,7 @@ impl Engine {
             uncheckpointed: Uncheckpointed { start: end, end, changes: Vec::new() }.into(),
             checkpoint_lock: Mutex::default(),
             commit_sequence: end.batches.into(),
+            format_level: directory.format_level().0.into(),
             watermark: None,
             preallocates: options.preallocate,
             failure: OnceLock::new(),
@@ -118,6 +121,11 @@ impl Engine {
 
     pub fn commit_sequence(&self) -> u64 {
         self.commit_sequence.load(Ordering::Acquire)
+    }
+
+    /// The kind of check that a new chunk gets.
+    pub fn check_kind(&self) -> CheckKind {
+        CheckKind::at(FormatLevel(self.format_level.load(Ordering::Relaxed)))
     }
 
     pub fn health(&self) -> Result<()> {

@@ -25,7 +25,8 @@
 //! | `drive`, `reservation`, `pinned`, `reader` | The public calls: reserve, stage and commit a write; pin a version and read it |
 //! | `engine` | Recovery, group commit and checkpoints |
 //! | `catalog`, `record`, `patch` | In-memory state, the stored description of a chunk, and how a write changes it |
-//! | `hash` | The second check of each block, which shows a lost write where the checksum cannot |
+//! | `partial_copy` | Storing a copy that lacks some blocks |
+//! | `half_hashes` | The second check that a block has before format level 5 |
 //! | `log/` | The write-ahead log, its inline data, and the commit watermark |
 //! | `index/` | The B-tree of checkpointed records, and digests of their ranges |
 //! | `disk/` | The files themselves, the allocation of space, and fault injection |
@@ -38,7 +39,7 @@
 //! - Changes become durable in the order in which they were made. Only commits and purges are visible
 //!   before they are durable.
 //! - The engine verifies a checksum before it uses anything from the disk. Bytes that a [`Reader`] passes on are
-//!   verified by their receiver. Every block that is read from the device is also compared with its hash.
+//!   verified by their receiver. Only for a block that still has a CRC does the drive look at them too.
 //! - The disk must write a 512-byte sector atomically. That is how recovery tells a torn write from corruption.
 
 mod cache;
@@ -47,11 +48,12 @@ mod disk;
 mod drive;
 mod engine;
 mod error;
-mod hash;
+mod half_hashes;
 mod index;
 mod log;
 mod maintenance;
 mod newest;
+mod partial_copy;
 mod patch;
 mod pinned;
 mod queue;
@@ -64,8 +66,9 @@ pub use cache::{Cache, CacheStatistics};
 pub use disk::directory::{FORMAT, Label, LostList};
 pub use disk::faults::FAULT_FILE;
 pub use disk::throttle::THROTTLE_FILE;
-pub use drive::{Drive, Options, PartialCopy};
+pub use drive::{Drive, Options};
 pub use error::{Error, Result};
+pub use partial_copy::PartialCopy;
 pub use pinned::Pinned;
 pub use queue::{Busy, Class, Permit, Queue};
 pub use reader::{Loan, Part, READ_BUFFER_BYTES, Reader};

@@ -233,7 +233,7 @@ impl Engine {
         Err(Error::NoSpace)
     }
 
-    fn index_has_room(&self, priority: Priority) -> bool {
+    pub fn index_has_room(&self, priority: Priority) -> bool {
         let catalog = self.catalog.lock();
         let uncheckpointed = catalog.submitted - catalog.checkpointed;
         drop(catalog);

@@ -1,21 +1,21 @@
 //! Works out the next version of a chunk from the last one and a patch.
 //!
 //! Only the blocks that the patch's bytes touch are written anew. A block that is only truncated or extended with zeros
-//! gets a new checksum and keeps its place, so it needs no space.
+//! gets a new check and keeps its place, so it needs no space.
 
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, ChunkState, Patch, Payload, checksum};
+use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Check, CheckKind, ChunkId, ChunkState, Patch, Payload};
 
 use crate::disk::runs::{Run, UNIT_BYTES, length, whole_units};
-use crate::hash::BlockHash;
-use crate::record::{Checksum, Extent, Record};
+use crate::record::{Extent, Record};
 use crate::{Error, Result};
 
 static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
-static ZERO_BLOCK_CHECKSUM: LazyLock<u32> = LazyLock::new(|| checksum(&ZEROS));
+static ZERO_BLOCK_CHECKS: LazyLock<[Check; 2]> =
+    LazyLock::new(|| [CheckKind::Crc, CheckKind::Xxh3].map(|kind| Check::of(kind, &ZEROS)));
 
 /// The most space that a patch can need, whatever it is applied to.
 pub fn max_bytes(patch: Patch) -> u64 {
@@ -54,8 +54,10 @@ pub struct NewVersion {
 }
 
 impl NewVersion {
-    /// `read_block` gives a block of `base`, or `None` if it is corrupt.
+    /// `read_block` gives a block of `base`, or `None` if it is corrupt. The checks are of `kind` if nothing of `base`
+    /// survives, and otherwise of the kind that it has.
     pub fn new(
+        (chunk, kind): (ChunkId, CheckKind),
         base: &Record,
         patch: Patch,
         state: ChunkState,
@@ -72,16 +74,19 @@ impl NewVersion {
         }
         let written = written_range(patch, state.length);
         let kept = base.state.length.min(patch.keep);
-        let mut merge =
-            Merge { base, kept, payload, copy: padded_copy(payload, &written), written: &written };
-        let (checksums, hashes) = (0..state.length)
+        let replaces_all = kept == 0 || patch.offset == 0 && patch.length >= kept;
+        let kind = if replaces_all { kind } else { base.checks.kind() };
+        let copy = padded_copy(payload, &written);
+        let mut merge = Merge { chunk, kind, base, kept, payload, copy, written: &written };
+        let checks: Vec<_> = (0..state.length)
             .step_by(BLOCK_BYTES as usize)
             .map(|start| merge.block(start..state.length.min(start + BLOCK_BYTES), &read_block))
-            .map(|(checksum, hash)| (Checksum(checksum), hash))
-            .unzip();
+            .collect();
         let bytes = merge.copy.map_or_else(|| payload.bytes().clone(), Buffer::freeze);
         let extents = base.extents_in(0..kept.min(written.start)).chain(base.extents_in(written.end..kept));
-        Ok(Self { record: Record { state, extents: extents.collect(), checksums, hashes }, written, bytes })
+        let mut record = Record { state, extents: extents.collect(), ..Record::default() };
+        record.set_checks(chunk, &checks);
+        Ok(Self { record, written, bytes })
     }
 
     /// The record, given where the bytes went.
@@ -121,6 +126,8 @@ fn padded_copy(payload: &Payload, written: &Range<u32>) -> Option<Buffer> {
 }
 
 struct Merge<'a> {
+    chunk: ChunkId,
+    kind: CheckKind,
     base: &'a Record,
     kept: u32,
     payload: &'a Payload,
@@ -129,28 +136,20 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
-    /// Completes one block of the new version, and returns its checksum and its hash.
-    fn block(
-        &mut self,
-        block: Range<u32>,
-        read_block: impl Fn(Range<u32>) -> Option<Payload>,
-    ) -> (u32, BlockHash) {
-        let number = (block.start / BLOCK_BYTES) as usize;
+    /// Completes one block of the new version, and returns its check.
+    fn block(&mut self, block: Range<u32>, read_block: impl Fn(Range<u32>) -> Option<Payload>) -> Check {
+        let number = block.start / BLOCK_BYTES;
         let base_block = self.base.widen(block.clone());
         let kept = (self.kept.clamp(block.start, block.end) - block.start) as usize;
         let new = self.new_part(&block);
         if new.len() == block.len() {
-            let bytes =
-                &self.payload.bytes()[(block.start - self.payload.offset()) as usize..][..block.len()];
-            let checksum = self.payload.checksums()[number - (self.payload.offset() / BLOCK_BYTES) as usize];
-            return (checksum, BlockHash::of(bytes));
+            return self.payload.check(self.kind, number).expect("the payload covers the block");
         }
         if new.is_empty() && kept == 0 && block.len() == ZEROS.len() {
-            // It is not stored, so the device cannot lose it.
-            return (*ZERO_BLOCK_CHECKSUM, BlockHash::UNKNOWN);
+            return ZERO_BLOCK_CHECKS[self.kind as usize];
         }
         if new.is_empty() && kept == block.len() && base_block == block {
-            return (self.base.checksums[number].0, self.base.hash(number as u32));
+            return self.base.check(self.chunk, number);
         }
         let mut scratch = Vec::new();
         let bytes = match self.copy.as_mut().filter(|_| !new.is_empty()) {
@@ -162,12 +161,11 @@ impl Merge<'_> {
         };
         let survivors = [0..new.start.min(kept), new.end.min(kept)..kept];
         if survivors.iter().any(|range| !range.is_empty()) {
-            // The old block is corrupt, and the caller accepts that. A new checksum would make its lost bytes look valid, so the block gets a
-            // checksum that fails.
-            let Some(old) = read_block(base_block) else { return (poison(bytes), BlockHash::UNKNOWN) };
+            // The old block is corrupt, and the caller accepts that. A new check would make its lost bytes look valid.
+            let Some(old) = read_block(base_block) else { return Check::failing(self.kind, bytes) };
             survivors.into_iter().for_each(|range| bytes[range.clone()].copy_from_slice(&old.bytes()[range]));
         }
-        (checksum(bytes), BlockHash::of(bytes))
+        Check::of(self.kind, bytes)
     }
 
     /// What the payload covers of `block`, counting from the block's start.
@@ -176,9 +174,4 @@ impl Merge<'_> {
         within(self.payload.offset())
             ..within(self.payload.offset().saturating_add(self.payload.bytes().len() as u32))
     }
-}
-
-/// A checksum that fits neither `bytes` nor, but for one chance in 2^32, whatever else the block holds.
-fn poison(bytes: &[u8]) -> u32 {
-    !checksum(bytes)
 }

@@ -1,7 +1,7 @@
 //! Gives a client's read its bytes, a part at a time, from the cache or straight from the device.
 //!
-//! The device fills a buffer of huge pages, and the caller may lend those pages to a socket, so the server never copies
-//! the bytes. It compares them with their [hashes](crate::hash), but whoever receives them must verify their checksums.
+//! The device fills a buffer of huge pages, and the caller may lend those pages to a socket, so the server never touches
+//! the bytes. Whoever receives them must verify their checks.
 //!
 //! Invariants:
 //! - Memory that may have been lent is reused only after [`Loan::repay`]. Otherwise its pages are left to the kernel.
@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use catena_types::{BLOCK_BYTES, Buffer, block_pieces};
+use catena_types::{BLOCK_BYTES, Buffer, Checks, ChunkId, block_pieces};
 
 use crate::Pinned;
 use crate::cache::{Block, BlockInfo, Lookup};
@@ -34,6 +34,7 @@ const READS_OF_A_BUSY_DRIVE: usize = 2;
 /// Yields whole blocks of a pinned chunk in order, one [`Part`] at a time, without verifying them.
 pub struct Reader<'a> {
     data: &'a Data,
+    chunk: ChunkId,
     record: &'a Record,
     infos: Vec<BlockInfo>,
     range: Range<u32>,
@@ -81,11 +82,12 @@ struct Charge {
 impl<'a> Reader<'a> {
     /// Has the first part ready when it returns. `range` must be whole blocks.
     pub(crate) fn start(pinned: &'a Pinned, range: Range<u32>) -> Result<Self, Busy> {
-        let (data, record) = (&pinned.engine.data, &*pinned.record);
-        let infos = BlockInfo::of_blocks(pinned.key.1, record, range.clone());
+        let (data, chunk, record) = (&pinned.engine.data, pinned.key.1, &*pinned.record);
+        let infos = BlockInfo::of_blocks(chunk, record, range.clone());
         data.cache.count_read(&infos);
         let (reached, current, loan) = (range.start, Source::Cache(0), Loan::default());
-        let mut reader = Self { data, record, infos, range, reached, current, small_buffer: None, loan };
+        let mut reader =
+            Self { data, chunk, record, infos, range, reached, current, small_buffer: None, loan };
         if !reader.range.is_empty() {
             reader.load_next()?;
         }
@@ -97,9 +99,9 @@ impl<'a> Reader<'a> {
         self.range.clone()
     }
 
-    /// The stored checksum of each block, for the receiver to verify.
-    pub fn checksums(&self) -> Vec<u32> {
-        self.record.checksums_in(self.range())
+    /// The stored check of each block, for the receiver to verify.
+    pub fn checks(&self) -> Checks {
+        self.record.checks_in(self.range())
     }
 
     /// Whether the current part came from the cache.
@@ -177,7 +179,7 @@ impl<'a> Reader<'a> {
 
     /// Reads the start of `range`, and all of it unless the drive's lendable buffers have run out.
     fn read_from_device(&mut self, range: Range<u32>) -> Result<&[u8], Busy> {
-        let (data, record) = (self.data, self.record);
+        let (data, chunk, record) = (self.data, self.chunk, self.record);
         let _permit = match stored_bytes(record, range.clone()) {
             0 => None,
             bytes if range.start == self.range.start => Some(data.queue.try_enter(Class::Read, bytes)?),
@@ -186,8 +188,8 @@ impl<'a> Reader<'a> {
         // Only now, so that readers who wait in the queue hold no memory.
         let (buffer, length) = self.buffer_for(range.clone());
         let range = range.start..range.start + length as u32;
-        if data.read_unverified(record, range.clone(), buffer).is_err() {
-            read_around_errors(data, record, range, buffer);
+        if data.read_unverified(chunk, record, range.clone(), buffer).is_err() {
+            read_around_errors(data, chunk, record, range, buffer);
         }
         Ok(&buffer[..length])
     }
@@ -210,13 +212,13 @@ impl<'a> Reader<'a> {
 }
 
 /// After a media error, reads one block at a time and leaves filler for those that cannot be read. They fail the
-/// client's checksums, so it goes to another replica and has this one repaired, exactly as after a flipped bit. A peer
+/// client's checks, so it goes to another replica and has this one repaired, exactly as after a flipped bit. A peer
 /// that is repairing its own copy still gets every good block.
-fn read_around_errors(data: &Data, record: &Record, range: Range<u32>, buffer: &mut [u8]) {
+fn read_around_errors(data: &Data, chunk: ChunkId, record: &Record, range: Range<u32>, buffer: &mut [u8]) {
     for block in block_pieces(0, range.len()) {
         let in_chunk = range.start + block.start as u32..range.start + block.end as u32;
-        if data.read_unverified(record, in_chunk.clone(), &mut buffer[block.start..]).is_err() {
-            record.fill_lost_block(in_chunk.start, &mut buffer[block]);
+        if data.read_unverified(chunk, record, in_chunk.clone(), &mut buffer[block.start..]).is_err() {
+            record.check(chunk, in_chunk.start / BLOCK_BYTES).fill_lost(&mut buffer[block]);
         }
     }
 }

@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::heartbeat::ChainInventory;
-use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState, StagedVersions, Version};
+use catena_types::{
+    BLOCK_BYTES, CHUNK_BYTES, ChainId, Check, Checks, ChunkId, ChunkState, StagedVersions, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use crate::disk::runs::{Run, UNIT_BYTES, subtract, whole_units};
-use crate::hash::BlockHash;
 
 /// Identifies a chunk on a drive.
 pub type Key = (ChainId, ChunkId);
@@ -46,28 +47,38 @@ impl Extent {
 
 /// Stored in four bytes: as a variable-length integer it would take five.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u32);
+pub struct Word(#[serde(with = "postcard::fixint::le")] pub u32);
 
-/// One version of a chunk. Decoding rejects a record whose length, extents and checksums are inconsistent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(ChunkState, Vec<Extent>, Vec<Checksum>)")]
+/// One version of a chunk. Decoding rejects a record whose length, extents and checks are inconsistent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "(ChunkState, Vec<Extent>, Vec<Word>)")]
 pub struct Record {
     /// First, so that it can be decoded without the rest.
     pub state: ChunkState,
     /// In the chunk's order. What they leave out reads as zeros.
     pub extents: Vec<Extent>,
-    pub checksums: Vec<Checksum>,
-    /// One for each block, or none if the previous release stored the record. [`crate::hash`] encodes them.
-    #[serde(skip)]
-    pub hashes: Vec<BlockHash>,
+    /// One for each block. A CRC is stored as one word and an XXH3 as two, so their number gives their kind.
+    pub checks: Checks,
+    /// One for each CRC, or none. [`crate::half_hashes`] encodes them.
+    pub half_hashes: Vec<Word>,
 }
 
-impl TryFrom<(ChunkState, Vec<Extent>, Vec<Checksum>)> for Record {
+impl Serialize for Record {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let words: Vec<_> = match &self.checks {
+            Checks::Crc(crcs) => crcs.iter().copied().map(Word).collect(),
+            Checks::Xxh3(hashes) => {
+                hashes.iter().flat_map(|&it| [Word(it as u32), Word((it >> 32) as u32)]).collect()
+            }
+        };
+        (&self.state, &self.extents, words).serialize(serializer)
+    }
+}
+
+impl TryFrom<(ChunkState, Vec<Extent>, Vec<Word>)> for Record {
     type Error = &'static str;
 
-    fn try_from(
-        (state, extents, checksums): (ChunkState, Vec<Extent>, Vec<Checksum>),
-    ) -> Result<Self, Self::Error> {
+    fn try_from((state, extents, words): (ChunkState, Vec<Extent>, Vec<Word>)) -> Result<Self, Self::Error> {
         let reach = extents.iter().try_fold(0, |reached, extent| {
             let end = extent.offset.checked_add(extent.length)?;
             let is_aligned = (u64::from(extent.offset) | extent.address).is_multiple_of(UNIT_BYTES);
@@ -75,14 +86,17 @@ impl TryFrom<(ChunkState, Vec<Extent>, Vec<Checksum>)> for Record {
                 && extent.address % FILE_STRIDE + u64::from(extent.length) <= FILE_BYTES;
             (reached <= extent.offset && extent.length > 0 && is_aligned && is_in_a_file).then_some(end)
         });
-        let fits = state.length <= CHUNK_BYTES
-            && reach.is_some_and(|reach| reach <= state.length)
-            && checksums.len() == state.length.div_ceil(BLOCK_BYTES) as usize;
-        if fits {
-            Ok(Self { state, extents, checksums, hashes: Vec::new() })
+        let fits = state.length <= CHUNK_BYTES && reach.is_some_and(|reach| reach <= state.length);
+        let blocks = state.length.div_ceil(BLOCK_BYTES) as usize;
+        let checks = if fits && words.len() == blocks {
+            Checks::Crc(words.into_iter().map(|word| word.0).collect())
+        } else if fits && words.len() == 2 * blocks {
+            let join = |[low, high]: &[Word; 2]| u64::from(low.0) | u64::from(high.0) << 32;
+            Checks::Xxh3(words.as_chunks().0.iter().map(join).collect())
         } else {
-            Err("a record contradicts itself")
-        }
+            return Err("a record contradicts itself");
+        };
+        Ok(Self { state, extents, checks, half_hashes: Vec::new() })
     }
 }
 
@@ -100,22 +114,27 @@ impl Record {
         self.extents.iter().filter_map(move |extent| extent.clip(&range))
     }
 
-    pub fn checksums_in(&self, range: Range<u32>) -> Vec<u32> {
-        let blocks = (range.start / BLOCK_BYTES) as usize..range.end.div_ceil(BLOCK_BYTES) as usize;
-        self.checksums[blocks].iter().map(|checksum| checksum.0).collect()
+    pub fn checks_in(&self, range: Range<u32>) -> Checks {
+        self.checks.slice((range.start / BLOCK_BYTES) as usize..range.end.div_ceil(BLOCK_BYTES) as usize)
     }
 
-    pub fn hash(&self, number: u32) -> BlockHash {
-        self.hashes.get(number as usize).copied().unwrap_or(BlockHash::UNKNOWN)
-    }
-
-    /// Fills the block at `offset` with bytes that do not match its checksum. Zeros will not always do, since some data
-    /// has their checksum.
-    pub fn fill_lost_block(&self, offset: u32, block: &mut [u8]) {
-        block.fill(0);
-        if self.checksums_in(offset..offset + 1) == [catena_types::checksum(block)] {
-            block[0] = 1;
+    /// The check of one of its blocks. `chunk` is the chunk that the record describes.
+    pub fn check(&self, chunk: ChunkId, number: u32) -> Check {
+        let check = self.checks.get(chunk, 0, number).expect("each block has a check");
+        match (check, self.half_hashes.get(number as usize)) {
+            (Check::Crc { crc, .. }, Some(&Word(half_hash))) => Check::Crc { crc, half_hash },
+            _ => check,
         }
+    }
+
+    /// Takes one check for each block, all of one kind.
+    pub fn set_checks(&mut self, chunk: ChunkId, checks: &[Check]) {
+        let half = |check: &Check| match *check {
+            Check::Crc { half_hash, .. } => Some(Word(half_hash)),
+            Check::Xxh3(_) => None,
+        };
+        self.half_hashes = checks.iter().map_while(half).collect();
+        self.checks = Checks::bind(chunk, 0, checks.iter().copied());
     }
 
     pub fn block(&self, number: u32) -> Range<u32> {
@@ -123,24 +142,19 @@ impl Record {
     }
 
     /// Whether `other`, which is this version or an older one, has the same block.
-    pub fn has_same_block(&self, number: u32, other: &Self) -> bool {
+    pub fn has_same_block(&self, chunk: ChunkId, number: u32, other: &Self) -> bool {
         let block = self.block(number);
         !block.is_empty()
             && other.block(number) == block
-            && other.checksums_in(block.clone()) == self.checksums_in(block.clone())
-            && self.state.is_unchanged_since(other.state.version, &block)
+            && self.check(chunk, number).agrees_with(other.check(chunk, number))
+            && self.state.may_take_block_of(other.state.version, &block, self.checks.kind())
     }
 
-    /// Takes a block's place on the drive from `other`, if that is the same block.
-    pub fn share_block(&mut self, number: u32, other: &Self) -> bool {
-        let (block, is_same) = (self.block(number), self.has_same_block(number, other));
-        if is_same {
-            let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
-            self.extents = before.chain(other.extents_in(block)).chain(after).collect();
-            self.hashes.resize(self.checksums.len(), BlockHash::UNKNOWN);
-            self.hashes[number as usize] = other.hash(number);
-        }
-        is_same
+    /// Takes a block's place on the drive from `other`.
+    pub fn share_block(&mut self, number: u32, other: &Self) {
+        let block = self.block(number);
+        let (before, after) = (self.extents_in(0..block.start), self.extents_in(block.end..CHUNK_BYTES));
+        self.extents = before.chain(other.extents_in(block)).chain(after).collect();
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {
@@ -268,11 +282,11 @@ mod tests {
     fn a_record_that_contradicts_itself_does_not_decode() {
         let extent = Extent { offset: 0, length: 5000, address: UNIT_BYTES };
         let state = ChunkState { length: 5000, ..ChunkState::default() };
-        let checksums = vec![Checksum(1); 5000_u32.div_ceil(BLOCK_BYTES) as usize];
-        let intact = Record { state, extents: vec![extent], checksums, hashes: Vec::new() };
+        let checks = Checks::Xxh3(vec![u64::MAX - 1]);
+        let intact = Record { state, extents: vec![extent], checks, half_hashes: Vec::new() };
         let decoded = |record: &Record| postcard::from_bytes::<Record>(&encode(record)).ok();
         assert_eq!(decoded(&intact).as_ref(), Some(&intact));
-        assert_eq!(decoded(&Record { checksums: Vec::new(), ..intact.clone() }), None);
+        assert_eq!(decoded(&Record { checks: Checks::default(), ..intact.clone() }), None);
         for extents in [
             vec![extent, extent],
             vec![Extent { length: 5001, ..extent }],

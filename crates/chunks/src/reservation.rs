@@ -72,7 +72,7 @@ impl Reservation {
     pub fn supply_edges(&mut self, base: &Pinned, copy: &Payload) {
         for block in self.missing_edges(&base.record) {
             let bytes = copy.bytes().slice(block.start as usize..block.end as usize);
-            let edge = Payload::verify(block.start, bytes, &base.record.checksums_in(block));
+            let edge = Payload::verify(self.key.1, block.start, bytes, &base.record.checks_in(block));
             self.edges.extend(edge.map(|edge| (base.state().version, edge)));
         }
     }
@@ -85,7 +85,7 @@ impl Reservation {
             data.cache.count_read(&BlockInfo::of_blocks(chunk, base, block.clone()));
             let edge = data.cached_block(chunk, base, block.clone()).or_else(|| {
                 let _permit = enter_queue.then(|| data.queue.enter(self.class, block.len() as u64));
-                data.read(base, block).ok()
+                data.read(chunk, base, block).ok()
             });
             self.edges.extend(edge.map(|edge| (base.state.version, edge)));
         }

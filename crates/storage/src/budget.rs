@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Payload};
+use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Checks, ChunkId, Payload};
 use catena_wire::{CredentialsId, Lane, Peer, runtime};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -207,15 +207,15 @@ impl<C> AsMut<[u8]> for BudgetedBuffer<C> {
 /// abandoned if another write is waiting for one of the `budgets` that the permits came from.
 pub fn receive(
     lane: &mut Lane,
-    (offset, length): (u32, u32),
-    checksums: &[u32],
+    (chunk, offset, length): (ChunkId, u32, u32),
+    checks: &Checks,
     (permits, budgets): (impl Send + 'static, &[&Budget]),
     congestion: &Congestion,
     mut before_each_read: impl FnMut(),
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
     let buffer = BudgetedBuffer { buffer: Buffer::new(length as usize), _permits: permits };
-    Payload::receive(offset, buffer, checksums, |into| {
+    Payload::receive(chunk, offset, buffer, checks, |into| {
         before_each_read();
         let began = Instant::now();
         let may_wait = || began.elapsed() < MAX_SILENCE && !budgets.iter().any(|it| it.has_waiters());

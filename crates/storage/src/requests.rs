@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use catena_chunks::{Loan, Part, Pinned, Reader};
 use catena_types::heartbeat::{BayInfo, TermPosition};
-use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
+use catena_types::{BLOCK_BYTES, Checks, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Positions, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Peer, Role};
@@ -40,7 +40,9 @@ impl LaneHandler for Server {
                 readers if readers > max_readers => lane.send(&Response::Overloaded(readers)),
                 _ => self.read(lane, &read),
             },
-            Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
+            Request::Write { route, write, checksums, checks } => {
+                self.write(lane, route, write, &Checks::from_fields(checksums, checks))
+            }
             // `read` has already freed the lent pages, when it saw these bytes arrive.
             Request::Ack => Ok(()),
             Request::ReadStored(read) if role == Role::Server => self.read_stored(lane, &read),
@@ -170,16 +172,8 @@ impl Server {
         };
         meter.count_read(read.chunk.inode, if is_known { 0 } else { length.into() }, as_tail);
         let chunk_length = pinned.length();
-        let data = Data {
-            version,
-            chunk_length,
-            offset,
-            length,
-            checksums: Vec::new(),
-            queue_depth: request.others,
-            was_cached: false,
-            wants_ack: false,
-        };
+        let data =
+            Data { version, chunk_length, offset, length, queue_depth: request.others, ..Data::default() };
         if let Some(reader) = reader {
             self.readers.fetch_add(1, Relaxed);
             let loan =
@@ -198,7 +192,7 @@ impl Server {
         sent.map(|()| None)
     }
 
-    fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
+    fn write(&self, lane: &mut Lane, route: Route, write: Write, checks: &Checks) -> io::Result<()> {
         let patch @ Patch { offset, length, .. } = match write.operation {
             Operation::Patch { patch, .. } if patch.fits_chunk() => patch,
             Operation::Patch { .. } => return self.refuse_and_close(lane, Refusal::Invalid),
@@ -240,8 +234,8 @@ impl Server {
         let memory = ((of_chain, of_hop), &[&handle.budget, handle.target.budget(hop)][..]);
         let received = budget::receive(
             lane,
-            (offset, length),
-            checksums,
+            (write.chunk, offset, length),
+            checks,
             memory,
             &self.congestion,
             self.pacer(length, origin),
@@ -303,7 +297,8 @@ impl Server {
         lane.set_deadline(Instant::now() + MAX_WAIT);
         match outcome {
             Ok(payload) => {
-                lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
+                let checks = payload.checks(handle.target.drive.check_kind(), chunk);
+                lane.queue(&Response::Data(data.with_checks(checks)))?;
                 lane.send_bytes(payload.bytes())
             }
             Err(refusal) => self.refuse(lane, refusal),
@@ -353,8 +348,8 @@ fn send_unverified(
 ) -> io::Result<Option<Loan>> {
     // A client that sent its acknowledgement early could see what the memory holds next, which may be any volume's data.
     let lends = lane.would_lend(data.length as usize) && lane.peer().scope.may_read_everything();
-    let (checksums, was_cached) = (reader.checksums(), reader.is_cached());
-    lane.queue(&Response::Data(Data { checksums, was_cached, wants_ack: lends, ..data }))?;
+    let data = Data { was_cached: reader.is_cached(), wants_ack: lends, ..data };
+    lane.queue(&Response::Data(data.with_checks(reader.checks())))?;
     let sent = loop {
         lane.set_deadline(Instant::now() + MAX_WAIT);
         let sent = send_part(lane, reader.part(), lends, permit);
@@ -400,11 +395,12 @@ fn pass_to_head(
     write: Write,
     payload: Payload,
 ) -> io::Result<()> {
-    let request = Request::Write {
-        route: Route { target: head.target, ..route },
+    let request = Request::write(
+        Route { target: head.target, ..route },
         write,
-        checksums: payload.checksums().to_vec(),
-    };
+        &payload,
+        handle.target.drive.check_kind(),
+    );
     let response = handle.exchange(head.address, route.version, |lane| lane.queue(&request), &payload, None);
     // A client that does not read its answer must not keep the memory.
     drop(payload);

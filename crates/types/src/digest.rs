@@ -5,8 +5,8 @@
 //! store these digests, so the two hashes are part of the drive's format.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use crate::xxh3::{xxh3_64, xxh3_128};
 use crate::{ChunkId, Version};
 
 /// The mean number of chunks in a range.

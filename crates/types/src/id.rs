@@ -3,7 +3,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::xxh3::xxh3_64;
 
 macro_rules! identifier {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {

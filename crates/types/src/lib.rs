@@ -4,6 +4,7 @@
 pub mod as_pair;
 mod buffer;
 mod chain;
+mod check;
 mod chunk;
 mod cores;
 mod digest;
@@ -20,9 +21,11 @@ pub mod sabotage;
 mod staged_versions;
 mod stripe;
 mod time;
+pub mod xxh3;
 
 pub use buffer::{Buffer, BufferSource};
 pub use chain::{Chain, JoinStage, Joiner, Member};
+pub use check::{Check, CheckKind, Checks, checksum};
 pub use chunk::{ChunkState, Operation, Overwrite, Patch, Refusal, Version, Write, Writer};
 pub use cores::has_spare_cores;
 pub use digest::RangeDigest;
@@ -32,7 +35,7 @@ pub use layout::{Layout, MAX_FILE_BYTES, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use origins::{Origin, Origins};
 pub use page_size::PageSize;
-pub use payload::{BadChecksum, Payload, block_pieces, checksum};
+pub use payload::{BadChecksum, Payload, block_pieces};
 pub use release::{Feature, FormatLevel, Release, ReleaseTooOld};
 pub use staged_versions::StagedVersions;
 pub use stripe::Stripe;
@@ -41,5 +44,5 @@ pub use time::Moment;
 /// The most that one chunk holds.
 pub const CHUNK_BYTES: u32 = 4 << 20;
 
-/// The span of one checksum, and the unit of copy-on-write.
+/// The span of one check, and the unit of copy-on-write.
 pub const BLOCK_BYTES: u32 = 32 << 10;

@@ -1,20 +1,14 @@
-//! Bytes of a chunk together with the checksums that follow them from the writer to the reader.
+//! Bytes of a chunk together with the checks that follow them from the writer to the reader.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::BLOCK_BYTES;
+use crate::check::block_hash;
+use crate::{BLOCK_BYTES, Check, CheckKind, Checks, ChunkId, checksum};
 
 /// Little enough to stay in the second-level cache.
 const RECEIVE_STEP_BYTES: usize = 256 << 10;
-
-/// CRC-32C. It is always zero in a fuzzing build, since a fuzzer could never produce matching checksums.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    // `cfg(fuzzing)` lets the fuzzer's inputs past the checksums; the gain was not measured. Off because
-    // corruption then goes unnoticed. Only `scripts/fuzz` should turn it on. See journal/fuzzing.md.
-    if cfg!(fuzzing) { 0 } else { crc_fast::crc32_iscsi(bytes) }
-}
 
 /// Splits `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from the first of
 /// those bytes.
@@ -27,52 +21,64 @@ pub fn block_pieces(offset: u32, length: usize) -> impl Iterator<Item = Range<us
     })
 }
 
-/// The error of [`Payload::verify`]: the bytes or their checksums were corrupted.
+/// The error of [`Payload::verify`]: the bytes or their checks were corrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("bytes do not match their checksums")]
+#[error("bytes do not match their checks")]
 pub struct BadChecksum;
 
-/// A run of a chunk's bytes, with one checksum for each of its [`block_pieces`]. The two matched when
-/// the payload was made: there is no other way to make one.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+/// A run of a chunk's bytes, with a hash of each of its [`block_pieces`]. The two matched when the payload was made:
+/// there is no other way to make one.
+#[derive(Clone, Default)]
 pub struct Payload {
     offset: u32,
     bytes: Bytes,
-    checksums: Vec<u32>,
+    hashes: Vec<u64>,
+    /// Empty unless the bytes came with CRCs.
+    crcs: Vec<u32>,
 }
 
 impl Payload {
-    /// Computes the checksums. Only the original writer may do this; everyone else must [verify](Self::verify) them.
+    /// Hashes the bytes. Only the original writer may do this; everyone else must [verify](Self::verify) them.
     pub fn checksummed(offset: u32, bytes: Bytes) -> Self {
-        let checksums = block_pieces(offset, bytes.len()).map(|piece| checksum(&bytes[piece])).collect();
-        Self { offset, bytes, checksums }
+        let hashes = block_pieces(offset, bytes.len()).map(|piece| block_hash(&bytes[piece])).collect();
+        Self { offset, bytes, hashes, crcs: Vec::new() }
     }
 
-    /// Checks bytes against the checksums that came with them.
-    pub fn verify(offset: u32, bytes: Bytes, checksums: &[u32]) -> Result<Self, BadChecksum> {
-        let payload = Self::checksummed(offset, bytes);
-        if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) }
+    /// Compares bytes of `chunk` with the checks that came with them.
+    pub fn verify(chunk: ChunkId, offset: u32, bytes: Bytes, checks: &Checks) -> Result<Self, BadChecksum> {
+        let mut payload = Self { offset, ..Self::default() };
+        block_pieces(offset, bytes.len()).for_each(|piece| payload.add_piece(&bytes[piece], checks.kind()));
+        Self { bytes, ..payload }.if_it_has(chunk, checks)
     }
 
     /// As [`Self::verify`], for bytes that `source` has yet to put in `buffer`. It is called like `read`, and
-    /// each block is checked while it is still in the processor's cache.
+    /// each block is hashed while it is still in the processor's cache.
     pub fn receive<E>(
+        chunk: ChunkId,
         offset: u32,
         mut buffer: impl AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
-        checksums: &[u32],
+        checks: &Checks,
         mut source: impl FnMut(&mut [u8]) -> Result<usize, E>,
     ) -> Result<Result<Self, BadChecksum>, E> {
         let bytes = buffer.as_mut();
-        let (mut received, mut found) = (0, Vec::with_capacity(checksums.len()));
+        let (mut received, mut payload) = (0, Self { offset, ..Self::default() });
         for piece in block_pieces(offset, bytes.len()) {
             while received < piece.end {
                 let end = bytes.len().min(received + RECEIVE_STEP_BYTES);
                 received += source(&mut bytes[received..end])?;
             }
-            found.push(checksum(&bytes[piece]));
+            payload.add_piece(&bytes[piece], checks.kind());
         }
-        let payload = Self { offset, bytes: Bytes::from_owner(buffer), checksums: found };
-        Ok(if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) })
+        Ok(Self { bytes: Bytes::from_owner(buffer), ..payload }.if_it_has(chunk, checks))
+    }
+
+    fn add_piece(&mut self, piece: &[u8], kind: CheckKind) {
+        self.hashes.push(block_hash(piece));
+        self.crcs.extend((kind == CheckKind::Crc).then(|| checksum(piece)));
+    }
+
+    fn if_it_has(self, chunk: ChunkId, checks: &Checks) -> Result<Self, BadChecksum> {
+        if self.checks(checks.kind(), chunk) == *checks { Ok(self) } else { Err(BadChecksum) }
     }
 
     /// Where in the chunk the bytes start.
@@ -84,8 +90,38 @@ impl Payload {
         &self.bytes
     }
 
-    pub fn checksums(&self) -> &[u32] {
-        &self.checksums
+    /// The checks to send with the bytes, as a part of `chunk`.
+    pub fn checks(&self, kind: CheckKind, chunk: ChunkId) -> Checks {
+        let first = self.offset / BLOCK_BYTES;
+        Checks::bind(chunk, first, (first..).map_while(|number| self.check(kind, number)))
+    }
+
+    /// The check of what the payload holds of the chunk's block `number`, if it holds any of it.
+    pub fn check(&self, kind: CheckKind, number: u32) -> Option<Check> {
+        let index = number.checked_sub(self.offset / BLOCK_BYTES)? as usize;
+        let hash = *self.hashes.get(index)?;
+        let crc = match (kind, self.crcs.get(index)) {
+            (CheckKind::Xxh3, _) => return Some(Check::Xxh3(hash)),
+            (CheckKind::Crc, Some(&crc)) => crc,
+            (CheckKind::Crc, None) => {
+                checksum(&self.bytes[block_pieces(self.offset, self.bytes.len()).nth(index)?])
+            }
+        };
+        Some(Check::Crc { crc, half_hash: hash as u32 })
+    }
+}
+
+impl PartialEq for Payload {
+    fn eq(&self, other: &Self) -> bool {
+        (self.offset, &self.bytes) == (other.offset, &other.bytes)
+    }
+}
+
+impl Eq for Payload {}
+
+impl std::hash::Hash for Payload {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        (self.offset, &self.bytes).hash(hasher);
     }
 }
 
@@ -99,10 +135,7 @@ impl std::fmt::Debug for Payload {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_checksum_is_crc32c() {
-        assert_eq!(checksum(b"123456789"), 0xe306_9283);
-    }
+    const CHUNK: ChunkId = ChunkId { inode: crate::InodeId(1), generation: 2, index: 3 };
 
     #[test]
     fn pieces_end_at_the_chunks_block_boundaries() {
@@ -119,7 +152,8 @@ mod tests {
         let receive = |mut rest: &[u8]| {
             let source =
                 |into: &mut [u8]| std::io::Read::read(&mut std::io::Read::take(&mut rest, 50_001), into);
-            Payload::receive(5, vec![0; 700_000], payload.checksums(), source).unwrap()
+            Payload::receive(CHUNK, 5, vec![0; 700_000], &payload.checks(CheckKind::Xxh3, CHUNK), source)
+                .unwrap()
         };
         assert_eq!(receive(&bytes).as_ref(), Ok(&payload));
         bytes[699_999] ^= 1;
@@ -128,11 +162,13 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_or_a_missing_checksum_is_refused() {
-        let mut bytes = vec![7; 100_000];
-        let payload = Payload::checksummed(5, bytes.clone().into());
-        assert!(Payload::verify(5, bytes.clone().into(), payload.checksums()).is_ok());
-        assert!(Payload::verify(5, bytes.clone().into(), &payload.checksums()[..3]).is_err());
-        bytes[99_999] ^= 1;
-        assert!(Payload::verify(5, bytes.into(), payload.checksums()).is_err());
+        for kind in [CheckKind::Crc, CheckKind::Xxh3] {
+            let mut bytes = vec![7; 100_000];
+            let checks = Payload::checksummed(5, bytes.clone().into()).checks(kind, CHUNK);
+            assert!(Payload::verify(CHUNK, 5, bytes.clone().into(), &checks).is_ok());
+            assert!(Payload::verify(CHUNK, 5, bytes.clone().into(), &checks.slice(0..3)).is_err());
+            bytes[99_999] ^= 1;
+            assert!(Payload::verify(CHUNK, 5, bytes.into(), &checks).is_err());
+        }
     }
 }

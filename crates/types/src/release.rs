@@ -31,6 +31,8 @@ pub struct FormatLevel(pub u16);
 pub enum Feature {
     /// Meta stores where each file's last gap ends, so that a new leader still knows.
     StoredGaps,
+    /// Each block has one 64-bit [check](crate::Check). An earlier release knows only CRC-32C.
+    Xxh3Checks,
     /// Snapshots. An earlier release cannot read their records, and would overwrite their chunks.
     Snapshots,
     /// Meta records the bytes of a chunk that a restore found lost. An earlier release would read them as zeros.
@@ -54,6 +56,7 @@ impl Feature {
     pub const fn level(self) -> FormatLevel {
         match self {
             Self::StoredGaps => FormatLevel(2),
+            Self::Xxh3Checks => FormatLevel(5),
             Self::Snapshots => FormatLevel(3),
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::xxh3::xxh3_64_with_seed;
 use crate::{ChainId, InodeId};
 
 /// A stripe is stored as a list of chains. One that begins with this is [`Stripe::Cluster`], and its fields follow.

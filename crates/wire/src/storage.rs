@@ -3,7 +3,10 @@
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::{BayInfo, TermPosition};
-use catena_types::{BLOCK_BYTES, ChainId, ChainVersion, ChunkId, Refusal, TargetId, Version, Write};
+use catena_types::{
+    BLOCK_BYTES, ChainId, ChainVersion, CheckKind, Checks, ChunkId, Payload, Refusal, TargetId, Version,
+    Write,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most identifiers in one [`Response::Listed`].
@@ -32,8 +35,11 @@ pub enum Request {
         route: Route,
         /// The chunk, and the change to make to it.
         write: Write,
-        /// One checksum for each part of the patch's bytes that lies in one block.
+        /// Before format level 5, a CRC in place of each of the `checks`.
         checksums: Vec<u32>,
+        /// One bound [check](Checks) for each part of the patch's bytes that lies in one block.
+        #[serde(default)]
+        checks: Vec<u64>,
     },
     /// Lists a chain's live chunks in order, including fences. To any member, from servers and admins only. Answered
     /// with `Listed`, which is empty only at the end, or `Refused`.
@@ -173,10 +179,13 @@ pub struct ChunkCopy {
     pub version: Version,
     /// The chunk's length in bytes.
     pub length: u32,
-    /// A checksum of the chunk's block checksums.
+    /// A checksum of the chunk's checks. Only those of one `check_kind` can be compared.
     pub digest: u32,
     /// What verifying the bytes showed.
     pub condition: CopyCondition,
+    /// How this copy is checked.
+    #[serde(default)]
+    pub check_kind: CheckKind,
 }
 
 /// Whether a copy's bytes match their checksums.
@@ -191,7 +200,7 @@ pub enum CopyCondition {
 }
 
 /// Describes the bytes that follow in answer to a [`Read`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 pub struct Data {
     /// The version of the chunk that the bytes come from.
     pub version: Version,
@@ -201,7 +210,7 @@ pub struct Data {
     pub offset: u32,
     /// The number of bytes that follow.
     pub length: u32,
-    /// One checksum for each block that is sent.
+    /// In place of `checks`, if the copy still has CRCs.
     pub checksums: Vec<u32>,
     /// How many other requests the target had in progress.
     pub queue_depth: u32,
@@ -210,9 +219,31 @@ pub struct Data {
     /// The socket borrows the bytes from the server's memory, which the server can reuse only once the reader has sent
     /// another request. A reader that has none should send [`Request::Ack`].
     pub wants_ack: bool,
+    /// One bound [check](Checks) for each block that is sent.
+    #[serde(default)]
+    pub checks: Vec<u64>,
+}
+
+impl Data {
+    /// Puts the checks in the field for their kind.
+    pub fn with_checks(self, checks: Checks) -> Self {
+        let (checksums, checks) = checks.into_fields();
+        Self { checksums, checks, ..self }
+    }
+
+    /// Removes the checks, of whichever kind.
+    pub fn take_checks(&mut self) -> Checks {
+        Checks::from_fields(std::mem::take(&mut self.checksums), std::mem::take(&mut self.checks))
+    }
 }
 
 impl Request {
+    /// The header for a write of `payload`.
+    pub fn write(route: Route, write: Write, payload: &Payload, kind: CheckKind) -> Self {
+        let (checksums, checks) = payload.checks(kind, write.chunk).into_fields();
+        Self::Write { route, write, checksums, checks }
+    }
+
     /// The replica that the request is for, or `None` if it is for the server as a whole.
     pub fn route(&self) -> Option<Route> {
         match self {

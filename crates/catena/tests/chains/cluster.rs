@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use catena_lab::{Goal, Kind, Node, Options, ScratchLab};
 use catena_types::{
-    CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, InodeId, Member, Operation, Patch, Payload,
-    Refusal, RequestId, Version, Write,
+    CHUNK_BYTES, Chain, ChainId, CheckKind, ChunkId, ClientId, Epoch, InodeId, Member, Operation, Patch,
+    Payload, Refusal, RequestId, Version, Write,
 };
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Read, Request, Response, Route};
@@ -174,10 +174,10 @@ pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
 pub fn read_replica(lane: &mut Lane, route: Route, chunk: ChunkId) -> Result<Vec<u8>, Refusal> {
     lane.send(&whole_chunk(route, chunk)).unwrap();
     match lane.receive().unwrap() {
-        Response::Data(data) => {
+        Response::Data(mut data) => {
             let mut bytes = vec![0; data.length as usize];
             lane.receive_bytes(&mut bytes).unwrap();
-            Ok(Payload::verify(0, bytes.into(), &data.checksums).unwrap().bytes().to_vec())
+            Ok(Payload::verify(chunk, 0, bytes.into(), &data.take_checks()).unwrap().bytes().to_vec())
         }
         Response::Refused(refusal) => Err(refusal),
         other => panic!("a read was answered with {other:?}"),
@@ -194,8 +194,8 @@ pub fn first_write(chunk: ChunkId, patch: Patch) -> Write {
 /// Replaces a chunk through the head of `chain`, with one attempt.
 pub fn write_head(lane: &mut Lane, chain: &Chain, chunk: ChunkId, bytes: &[u8]) -> Result<Version, Refusal> {
     let write = first_write(chunk, Patch::replace(bytes.len() as u32));
-    let checksums = Payload::checksummed(0, bytes.to_vec().into()).checksums().to_vec();
-    lane.queue(&Request::Write { route: route(chain, chain.members[0]), write, checksums }).unwrap();
+    let payload = Payload::checksummed(0, bytes.to_vec().into());
+    lane.queue(&Request::write(route(chain, chain.members[0]), write, &payload, CheckKind::Xxh3)).unwrap();
     lane.send_bytes(bytes).unwrap();
     match lane.receive().unwrap() {
         Response::Written { version } => Ok(version),

@@ -116,14 +116,15 @@ fn nonsense_from_a_client_with_credentials_gets_an_error() {
         }
     }
 
-    for (offset, length, checksums, expected) in [
-        (u32::MAX, u32::MAX, vec![], Refusal::Invalid),
-        (0, 5, vec![0], Refusal::Corrupt),
-        (0, 5, vec![], Refusal::Corrupt),
+    for (offset, length, checksums, checks, expected) in [
+        (u32::MAX, u32::MAX, vec![], vec![], Refusal::Invalid),
+        (0, 5, vec![], vec![0], Refusal::Corrupt),
+        (0, 5, vec![0], vec![], Refusal::Corrupt),
+        (0, 5, vec![], vec![], Refusal::Corrupt),
     ] {
         let write = first_write(chunk(0), Patch::overwrite(offset, length));
         let mut lane = cluster.lane(Role::Client, head);
-        lane.queue(&Request::Write { route: route(&victim.chain, head), write, checksums }).unwrap();
+        lane.queue(&Request::Write { route: route(&victim.chain, head), write, checksums, checks }).unwrap();
         lane.send_bytes(if length == 5 { b"wrong" } else { b"" }).unwrap();
         assert_eq!(lane.receive::<Response>().unwrap(), Response::Refused(expected));
     }

@@ -3,7 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use catena_types::{Patch, Payload};
+use catena_types::{CheckKind, Patch, Payload};
 use catena_wire::Role;
 use catena_wire::storage::{Request, Response};
 use rustix::net::connect_unspec;
@@ -55,8 +55,8 @@ fn a_write_whose_sender_pauses_is_kept_while_nobody_waits_for_its_memory() {
     let chain = cluster.chain();
     let (route, mut lane) = (route(&chain, chain.members[0]), cluster.lane(Role::Client, chain.members[0]));
     let write = first_write(chunk(1), Patch::replace(BYTES.len() as u32));
-    let checksums = Payload::checksummed(0, BYTES.to_vec().into()).checksums().to_vec();
-    lane.queue(&Request::Write { route, write, checksums }).unwrap();
+    let payload = Payload::checksummed(0, BYTES.to_vec().into());
+    lane.queue(&Request::write(route, write, &payload, CheckKind::Xxh3)).unwrap();
     lane.send_bytes(&BYTES[..100]).unwrap();
     // As after a few losses in a row.
     assert!(!lane.readable_within(Duration::from_secs(2)), "the server closed the lane");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use catena_client::{AttributeChanges, Client, Config, OpenOptions, ROOT};
 use catena_lab::Options;
 use catena_types::{
-    Chain, ChunkId, ClientId, Epoch, InodeId, Patch, Payload, Refusal, RequestId, Version, Write,
+    Chain, CheckKind, ChunkId, ClientId, Epoch, InodeId, Patch, Payload, Refusal, RequestId, Version, Write,
 };
 use catena_wire::manager::{self, Manager};
 use catena_wire::meta::{self, Error, Meta, Operation, Reply, Serial, VolumeId, Want};
@@ -180,7 +180,7 @@ fn begin_write(raw: &Raw, chain: &Chain, chunk: ChunkId, payload: &Payload) -> L
     let operation = catena_types::Operation::Patch { patch, create: true };
     let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
     let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
-    lane.send(&storage::Request::Write { route, write, checksums: payload.checksums().into() }).unwrap();
+    lane.send(&storage::Request::write(route, write, payload, CheckKind::Xxh3)).unwrap();
     lane
 }
 
@@ -253,8 +253,8 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
                 let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
                 let write =
                     Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
-                let checksums = Payload::checksummed(0, bytes.into()).checksums().into();
-                let request = storage::Request::Write { route, write, checksums };
+                let payload = Payload::checksummed(0, bytes.into());
+                let request = storage::Request::write(route, write, &payload, CheckKind::Xxh3);
                 let is_own_patch = volume == 2 && operation == patch;
                 assert_eq!(is_allowed(&mut lane, &request, bytes).unwrap(), is_own_patch, "{request:?}");
             }
@@ -518,8 +518,12 @@ fn chunks_far_beyond_a_quota_are_refused_by_the_relay_too_and_hold_up_no_other_v
     eventually("the relay refuses", || {
         let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
         let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
-        let relayed =
-            meta::RelayedWrite { write, checksums: payload.checksums().into(), bytes: CONTENTS.into() };
+        let relayed = meta::RelayedWrite {
+            write,
+            checksums: Vec::new(),
+            checks: payload.checks(CheckKind::Xxh3, write.chunk).into_fields().1,
+            bytes: CONTENTS.into(),
+        };
         session.ask(meta::Request::Relay { route, write: Some(relayed) })
             == Ok(Reply::Relayed(Some(storage::Response::Refused(Refusal::Busy))))
     });
@@ -581,10 +585,14 @@ fn a_limited_writer_cannot_fill_the_drives_indexes_with_fences_and_tombstones() 
     for (chunk, operation) in [(ChunkId::fence_of(inode), Fence), (ChunkId { inode, ..chunk }, Delete)] {
         let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
         let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
-        let direct = storage::Request::Write { route, write, checksums: Default::default() };
+        let direct = storage::Request::Write { route, write, checksums: Vec::new(), checks: Vec::new() };
         assert!(!is_allowed(&mut lane, &direct, b"").unwrap(), "{operation:?} was stored");
-        let write =
-            Some(meta::RelayedWrite { write, checksums: Default::default(), bytes: Default::default() });
+        let write = Some(meta::RelayedWrite {
+            write,
+            checksums: Vec::new(),
+            checks: Vec::new(),
+            bytes: Default::default(),
+        });
         assert_eq!(session.ask(meta::Request::Relay { route, write }), Err(Error::Forbidden));
     }
 }

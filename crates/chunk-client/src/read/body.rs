@@ -6,7 +6,7 @@
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 
-use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, checksum};
+use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Checks, ChunkId};
 use catena_wire::storage::{Data, Read};
 
 use super::Outcome;
@@ -24,6 +24,8 @@ pub enum Progress {
 /// An answer whose bytes are being received. All ranges count from the first byte of the answer.
 pub struct Body {
     data: Data,
+    chunk: ChunkId,
+    checks: Checks,
     wanted: Range<usize>,
     /// What goes straight to the destination. Scratch holds what comes before it, then what comes after.
     direct: Range<usize>,
@@ -35,11 +37,11 @@ pub struct Body {
 impl Body {
     /// Returns `None` if `data` does not fit the request. Only one body at a time may `use_destination`; a competing
     /// attempt's body goes wholly to scratch.
-    pub fn new(read: &Read, data: Data, use_destination: bool) -> Option<Self> {
-        let length = data.length as usize;
+    pub fn new(read: &Read, mut data: Data, use_destination: bool) -> Option<Self> {
+        let (length, checks) = (data.length as usize, data.take_checks());
         let (offset, expected) = read.span(data.chunk_length);
         let fits = data.length == expected && (data.offset == offset || length == 0);
-        if !fits || data.chunk_length > CHUNK_BYTES || data.checksums.len() != length.div_ceil(BLOCK) {
+        if !fits || data.chunk_length > CHUNK_BYTES || checks.count() != length.div_ceil(BLOCK) {
             return None;
         }
         let start = ((read.offset - offset) as usize).min(length);
@@ -51,7 +53,7 @@ impl Body {
         };
         let direct = if use_destination && !whole_blocks.is_empty() { whole_blocks } else { length..length };
         let scratch = Buffer::new(length - direct.len());
-        Some(Self { data, wanted, direct, scratch, received: 0, checked: 0 })
+        Some(Self { data, chunk: read.chunk, checks, wanted, direct, scratch, received: 0, checked: 0 })
     }
 
     pub fn uses_destination(&self) -> bool {
@@ -85,11 +87,15 @@ impl Body {
             }
             while self.checked < length && (self.checked + BLOCK).min(length) <= self.received {
                 let block = self.checked..(self.checked + BLOCK).min(length);
-                let expected = self.data.checksums[block.start / BLOCK];
+                let first = self.data.offset / BLOCK_BYTES;
+                let check = self
+                    .checks
+                    .get(self.chunk, first, first + (block.start / BLOCK) as u32)
+                    .expect("the checks were counted");
                 self.checked = block.end;
                 // The three places meet at block boundaries, so one of them holds all of the block.
                 let places = self.places(destination, block);
-                if places.iter().any(|bytes| !bytes.is_empty() && checksum(bytes) != expected) {
+                if places.iter().any(|bytes| !bytes.is_empty() && !check.matches(bytes)) {
                     return Ok(Progress::Mismatch);
                 }
             }
@@ -131,7 +137,7 @@ impl Body {
 mod tests {
     use std::io::Read as _;
 
-    use catena_types::{ChunkId, Payload, Version};
+    use catena_types::{CheckKind, Payload};
     use catena_wire::storage::Route;
 
     use super::*;
@@ -155,20 +161,8 @@ mod tests {
         let chunk_length = chunk.len() as u32;
         let (offset, length) = read.span(chunk_length);
         let bytes: Vec<_> = chunk.iter().copied().skip(offset as usize).take(length as usize).collect();
-        let checksums = Payload::checksummed(offset, bytes.clone().into()).checksums().into();
-        (
-            Data {
-                version: Version::default(),
-                chunk_length,
-                offset,
-                length,
-                checksums,
-                queue_depth: 0,
-                was_cached: false,
-                wants_ack: false,
-            },
-            bytes,
-        )
+        let checks = Payload::checksummed(offset, bytes.clone().into()).checks(CheckKind::Xxh3, read.chunk);
+        (Data { chunk_length, offset, length, ..Data::default() }.with_checks(checks), bytes)
     }
 
     fn feed(body: &mut Body, destination: &mut [u8], mut bytes: &[u8]) -> Progress {
@@ -209,14 +203,24 @@ mod tests {
     }
 
     #[test]
+    fn a_block_from_another_place_is_refused_although_its_own_check_comes_with_it() {
+        let (data, bytes) = answer(&[7; 2 * BLOCK], &request(0, BLOCK));
+        let of_another_chunk =
+            Read { chunk: ChunkId { index: 1, ..ChunkId::default() }, ..request(0, BLOCK) };
+        for read in [of_another_chunk, request(BLOCK, BLOCK)] {
+            let mut body = Body::new(&read, Data { offset: read.offset, ..data.clone() }, true).unwrap();
+            assert!(matches!(feed(&mut body, &mut [0; BLOCK], &bytes), Progress::Mismatch));
+        }
+    }
+
+    #[test]
     fn an_answer_that_does_not_fit_the_request_is_refused() {
         let read = request(10, BLOCK);
         let (data, _) = answer(&[0; 3 * BLOCK], &read);
         assert!(
-            Body::new(&read, Data { length: BLOCK_BYTES, checksums: vec![0], ..data.clone() }, true)
-                .is_none()
+            Body::new(&read, Data { length: BLOCK_BYTES, checks: vec![0], ..data.clone() }, true).is_none()
         );
         assert!(Body::new(&read, Data { offset: BLOCK_BYTES, ..data.clone() }, true).is_none());
-        assert!(Body::new(&read, Data { checksums: vec![0], ..data }, true).is_none());
+        assert!(Body::new(&read, Data { checks: vec![0], ..data }, true).is_none());
     }
 }

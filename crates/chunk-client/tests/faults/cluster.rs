@@ -188,7 +188,9 @@ impl LaneHandler for Node {
                     self.read(lane, read)
                 }
             }
-            Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
+            Request::Write { route, write, checksums, checks } => {
+                self.write(lane, route, write, &Checks::from_fields(checksums, checks))
+            }
             Request::List { route, after, limit } => {
                 let refusal = self.refusal(route);
                 let chunks: Vec<_> = self.world.lock().chunks.keys().copied().collect();
@@ -267,17 +269,9 @@ impl Node {
         if mood == Mood::FreezesMidStream {
             bytes.fill(0xff);
         }
-        let checksums = block_pieces(offset, bytes.len()).map(|block| checksum(&bytes[block])).collect();
-        lane.queue(&Response::Data(Data {
-            version,
-            chunk_length,
-            offset,
-            length,
-            checksums,
-            queue_depth: 0,
-            was_cached: false,
-            wants_ack: false,
-        }))?;
+        let checks = Payload::checksummed(offset, bytes.clone().into()).checks(CheckKind::Xxh3, read.chunk);
+        let data = Data { version, chunk_length, offset, length, ..Data::default() };
+        lane.queue(&Response::Data(data.with_checks(checks)))?;
         if mood == Mood::FreezesMidStream {
             lane.send_bytes(&bytes[..bytes.len() / 2])?;
             self.world.lock().drives[self.index].mood = Mood::Frozen;
@@ -291,11 +285,11 @@ impl Node {
     }
 
     /// Takes only patches that replace a chunk, and deletes.
-    fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
+    fn write(&self, lane: &mut Lane, route: Route, write: Write, checks: &Checks) -> io::Result<()> {
         let length = if let Operation::Patch { patch, .. } = write.operation { patch.length } else { 0 };
         let mut bytes = vec![0; length as usize];
         lane.receive_bytes(&mut bytes)?;
-        let payload = Payload::verify(0, bytes.into(), checksums).unwrap();
+        let payload = Payload::verify(write.chunk, 0, bytes.into(), checks).unwrap();
         let refusal = self.refusal(route);
         let mut world = self.world.lock();
         world.drives[self.index].writes.push(write);

@@ -15,7 +15,7 @@
 //! Invariants:
 //! - A block is inserted only while its address is pinned or being written, and is removed before that address is
 //!   reused ([`DriveCache::forget`]). So a cached block is never stale.
-//! - A block is inserted only if it matches its checksum.
+//! - A block is inserted only if it matches its check, or has just been verified as part of a write.
 
 mod frequency;
 mod memory;
@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use catena_types::{BLOCK_BYTES, ChunkId, checksum};
+use catena_types::{BLOCK_BYTES, Check, ChunkId};
 use frequency::{BlockId, Frequencies};
 pub use memory::Block;
 use memory::{Memory, footprint};
@@ -104,7 +104,7 @@ pub struct BlockInfo {
     address: Option<u64>,
     shape: Shape,
     block_id: BlockId,
-    checksum: u32,
+    check: Check,
 }
 
 impl BlockInfo {
@@ -116,7 +116,7 @@ impl BlockInfo {
             let mut extents = record.extents_in(start..end).peekable();
             let address = extents.peek().map(|extent| extent.address);
             let shape = Shape { length: end - start, stored_bytes: extents.map(|it| it.length).sum() };
-            Self { address, shape, block_id: block_id(number), checksum: record.checksums[number as usize].0 }
+            Self { address, shape, block_id: block_id(number), check: record.check(chunk, number) }
         };
         range.clone().step_by(BLOCK_BYTES as usize).map(info).collect()
     }
@@ -224,7 +224,7 @@ impl DriveCache {
         if frequency.is_some() || may_take_free_room {
             let fill = self.admit(&mut state, infos, frequency.unwrap_or(0));
             drop(state);
-            fill.complete(bytes);
+            fill.copy(bytes, |_, _| true);
         }
     }
 
@@ -266,13 +266,13 @@ impl DriveCache {
         if shortage > 0 && !state.evict(shortage, frequency, MIN_SEARCHED + 2 * infos.len()) {
             return fill;
         }
-        for (index, key, &BlockInfo { shape, block_id, checksum, .. }) in stored {
+        for (index, key, &BlockInfo { shape, block_id, check, .. }) in stored {
             if state.entries.get(&key).is_some_and(|entry| entry.block.is_none()) {
                 continue;
             }
             let Some(block) = memory.allocate(shape.length as usize) else { break };
             state.entries.insert(key, Entry { block: None, shape, block_id, is_unread: frequency == 0 });
-            fill.pending.push(Pending { key, index, checksum, block, is_filled: false });
+            fill.pending.push(Pending { key, index, check, block, is_filled: false });
         }
         fill
     }
@@ -335,19 +335,23 @@ struct Pending {
     key: Key,
     /// Counted from the first block that was looked up or offered.
     index: usize,
-    checksum: u32,
+    check: Check,
     block: Block,
     is_filled: bool,
 }
 
 impl Fill<'_> {
-    /// `bytes` start at the first block. Blocks that they do not reach, or that fail their checksums, are not cached.
-    pub fn complete(mut self, bytes: &[u8]) {
-        for Pending { index, checksum: expected, block, is_filled, .. } in &mut self.pending {
+    /// `bytes` start at the first block. Blocks that they do not reach, or that fail their checks, are not cached.
+    pub fn complete(self, bytes: &[u8]) {
+        self.copy(bytes, Check::matches);
+    }
+
+    fn copy(mut self, bytes: &[u8], is_intact: impl Fn(Check, &[u8]) -> bool) {
+        for Pending { index, check, block, is_filled, .. } in &mut self.pending {
             let start = *index * BLOCK_BYTES as usize;
             let Some(source) = bytes.get(start..start + block.len()) else { break };
             block.copy_from_slice(source);
-            *is_filled = checksum(block) == *expected;
+            *is_filled = is_intact(*check, block);
         }
     }
 }

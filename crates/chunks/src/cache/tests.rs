@@ -15,15 +15,15 @@ struct Corpus {
     cache: Cache,
     drive: DriveCache,
     random: SmallRng,
-    checksum: u32,
+    check: Check,
 }
 
 impl Corpus {
     /// The cache holds a tenth of it.
     fn new() -> Self {
         let cache = Cache::new(ITEMS as usize / 10 * ZEROS.len());
-        let checksum = checksum(&ZEROS[..BLOCK_BYTES as usize]);
-        Self { drive: cache.add_drive(), cache, random: SmallRng::seed_from_u64(1), checksum }
+        let check = Check::of(catena_types::CheckKind::Xxh3, &ZEROS[..BLOCK_BYTES as usize]);
+        Self { drive: cache.add_drive(), cache, random: SmallRng::seed_from_u64(1), check }
     }
 
     fn places(&self, item: u64) -> Vec<BlockInfo> {
@@ -35,7 +35,7 @@ impl Corpus {
             address: Some(start + u64::from(block * BLOCK_BYTES)),
             shape,
             block_id: block_id(block),
-            checksum: self.checksum,
+            check: self.check,
         };
         (0..ITEM_BLOCKS).map(place).collect()
     }
@@ -116,6 +116,7 @@ fn bytes_that_fail_their_checksum_are_not_cached() {
     let corpus = Corpus::new();
     let (places, mut bytes) = (corpus.places(0), ZEROS.to_vec());
     bytes[5] = 1;
-    corpus.drive.offer_written(&places, &bytes, true);
+    let Lookup::Miss { fill, .. } = corpus.drive.look_up(&places, places.len()) else { panic!("a hit") };
+    fill.complete(&bytes);
     assert!(corpus.drive.peek(&places[0]).is_none() && corpus.drive.peek(&places[1]).is_some());
 }

@@ -149,25 +149,32 @@ impl Data {
     }
 
     /// Reads whole blocks of a chunk from the device, and verifies them.
-    pub fn read(&self, record: &Record, range: Range<u32>) -> Result<Payload> {
+    pub fn read(&self, chunk: ChunkId, record: &Record, range: Range<u32>) -> Result<Payload> {
         let mut buffer = Buffer::new(whole_units(range.end - range.start) as usize);
-        self.read_unverified(record, range.clone(), &mut buffer).map_err(|error| {
+        self.read_unverified(chunk, record, range.clone(), &mut buffer).map_err(|error| {
             tracing::debug!(%error, "a chunk cannot be read");
             Error::Corrupt
         })?;
         buffer.truncate(range.len());
-        Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
+        Payload::verify(chunk, range.start, buffer.freeze(), &record.checks_in(range))
+            .map_err(|_| Error::Corrupt)
     }
 
     /// One block of a chunk, verified, if it is in the cache.
     pub fn cached_block(&self, chunk: ChunkId, record: &Record, block: Range<u32>) -> Option<Payload> {
         let bytes = self.cache.peek(BlockInfo::of_blocks(chunk, record, block.clone()).first()?)?;
-        Payload::verify(block.start, bytes.to_vec().into(), &record.checksums_in(block)).ok()
+        Payload::verify(chunk, block.start, bytes.to_vec().into(), &record.checks_in(block)).ok()
     }
 
     /// Reads whole blocks of a chunk into the start of `buffer`, which must be page-aligned and have room for whole
-    /// units. It leaves the checksums to the caller, and gives filler that fails them for a block that fails its hash.
-    pub fn read_unverified(&self, record: &Record, range: Range<u32>, buffer: &mut [u8]) -> io::Result<()> {
+    /// units. It leaves the checks to the caller, but gives filler for a block with a CRC that fails its half hash.
+    pub fn read_unverified(
+        &self,
+        chunk: ChunkId,
+        record: &Record,
+        range: Range<u32>,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
         let _transfer = self.throttle.admit(stored_bytes(record, range.clone()));
         let mut filled = 0;
         for extent in record.extents_in(range.clone()) {
@@ -179,10 +186,13 @@ impl Data {
             filled = start + extent.length as usize;
         }
         buffer[filled..range.len()].fill(0);
-        let blocks = buffer[..range.len()].chunks_mut(BLOCK_BYTES as usize);
-        for (number, block) in (range.start / BLOCK_BYTES..).zip(blocks) {
-            if !record.hash(number).allows(block) {
-                record.fill_lost_block(number * BLOCK_BYTES, block);
+        if !record.half_hashes.is_empty() {
+            let blocks = buffer[..range.len()].chunks_mut(BLOCK_BYTES as usize);
+            for (number, block) in (range.start / BLOCK_BYTES..).zip(blocks) {
+                let check = record.check(chunk, number);
+                if check.fails_half_hash(block) {
+                    check.fill_lost(block);
+                }
             }
         }
         Ok(())

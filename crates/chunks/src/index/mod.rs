@@ -30,7 +30,7 @@ pub use self::backend::KnownPages;
 use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
-use crate::hash::{decode_row, encode_row};
+use crate::half_hashes::{decode_row, encode_row};
 use crate::log::Position;
 use crate::record::{Change, Entry, Inventory, Key, Record, StagedByChain, encode};
 use crate::volume_bytes::VolumeBytes;

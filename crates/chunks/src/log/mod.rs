@@ -31,7 +31,7 @@ use self::inline::{BatchData, Piece};
 use crate::disk::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
 use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
-use crate::hash::{encode_change, push_change};
+use crate::half_hashes::{encode_change, push_change};
 use crate::record::{Change, Key, NO_CHAIN, encode};
 use crate::{Error, Result};
 

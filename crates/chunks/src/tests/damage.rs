@@ -207,7 +207,10 @@ fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
     write(&drive, 0, 1, Patch::replace(length)).unwrap();
     let (old, mut bytes) = (payload(1, 0, length), payload(2, 0, length).bytes().to_vec());
     bytes[block..].fill(0);
-    let lost_blocks = vec![(1, old.checksums()[1]), (2, payload(2, 0, length).checksums()[2])];
+    let lost_blocks = vec![
+        (1, old.check(CheckKind::Xxh3, 1).unwrap()),
+        (2, payload(2, 0, length).check(CheckKind::Xxh3, 2).unwrap()),
+    ];
     let copy = crate::PartialCopy { payload: Payload::checksummed(0, bytes.into()), lost_blocks };
     let overwrites = vec![catena_types::Overwrite { base: version(1), range: 0..BLOCK_BYTES }];
     drive.install_with_losses(CHAIN, chunk(0), ChunkState { overwrites, ..state(2, length) }, &copy).unwrap();
@@ -380,12 +383,13 @@ fn a_copy_with_a_lost_block_does_not_keep_an_old_block_that_only_has_the_same_ch
         let record = vec![byte; BLOCK_BYTES as usize - 4];
         Payload::checksummed(0, [&record[..], &catena_types::checksum(&record).to_le_bytes()].concat().into())
     };
-    assert_eq!(sealed(1).checksums(), sealed(2).checksums());
+    let crc = |byte| sealed(byte).checks(CheckKind::Crc, chunk(0)).get(chunk(0), 0, 0).unwrap();
+    assert_eq!(crc(1), crc(2));
     let directory = scratch();
-    let drive = open(directory.path()).unwrap();
+    let drive = open_with(directory.path(), CheckKind::Crc);
     drive.install(CHAIN, chunk(0), Some((state(1, BLOCK_BYTES), &sealed(1)))).unwrap();
     let payload = Payload::checksummed(0, vec![0; BLOCK_BYTES as usize].into());
-    let copy = crate::PartialCopy { payload, lost_blocks: vec![(0, sealed(2).checksums()[0])] };
+    let copy = crate::PartialCopy { payload, lost_blocks: vec![(0, crc(2))] };
     drive.install_with_losses(CHAIN, chunk(0), state(2, BLOCK_BYTES), &copy).unwrap();
     let read = drive.pin(CHAIN, chunk(0), version(2)).unwrap().unwrap().read(0..1);
     assert!(read == Err(Error::Corrupt), "the old version's bytes are served");

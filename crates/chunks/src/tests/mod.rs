@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod caching;
+mod checks;
 mod crashes;
 mod damage;
 mod digests;
@@ -15,7 +16,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{ChainId, ChainVersion, ChunkId, ChunkState, ClusterId, InodeId, Patch, Payload, Version};
+use catena_types::{
+    ChainId, ChainVersion, CheckKind, ChunkId, ChunkState, ClusterId, FormatLevel, InodeId, Patch, Payload,
+    Version,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -39,11 +43,27 @@ fn sizes(log_pages: u64) -> Sizes {
 }
 
 fn open(path: &Path) -> Result<Drive> {
-    Drive::open(path, CLUSTER, Options::default())
+    Drive::open(path, CLUSTER, Options::default()).map(at_newest_level)
+}
+
+fn open_with(path: &Path, kind: CheckKind) -> Drive {
+    let drive = Drive::open(path, CLUSTER, Options::default()).unwrap();
+    drive.record_format_level(level_with(kind)).unwrap();
+    drive
+}
+
+fn level_with(kind: CheckKind) -> FormatLevel {
+    if kind == CheckKind::Crc { FormatLevel(4) } else { FormatLevel::NEWEST }
+}
+
+/// It writes nothing, since the test may have made writes fail.
+fn at_newest_level(drive: Drive) -> Drive {
+    drive.engine.format_level.store(FormatLevel::NEWEST.0, std::sync::atomic::Ordering::Relaxed);
+    drive
 }
 
 fn open_with_faults(path: &Path) -> Result<Drive> {
-    Drive::open(path, CLUSTER, Options { inject_faults: true, ..Options::default() })
+    Drive::open(path, CLUSTER, Options { inject_faults: true, ..Options::default() }).map(at_newest_level)
 }
 
 /// Returns once the fault is in force.
@@ -53,7 +73,7 @@ fn inject(path: &Path, fault: &str) {
 }
 
 fn open_on(disk: Arc<dyn Disk>, path: &Path) -> Result<Drive> {
-    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES))
+    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES)).map(at_newest_level)
 }
 
 fn chunk(index: u64) -> ChunkId {

@@ -99,7 +99,7 @@ pub fn follow(pinned: &Pinned, range: Range<u32>) -> Option<Payload> {
         }
     }
     assert_eq!(bytes.len(), reader.range().len());
-    let payload = Payload::verify(reader.range().start, bytes.into(), &reader.checksums()).ok();
+    let payload = Payload::verify(pinned.key.1, reader.range().start, bytes.into(), &reader.checks()).ok();
     reader.finish().repay();
     payload
 }

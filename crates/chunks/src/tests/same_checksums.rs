@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use catena_types::{BLOCK_BYTES, checksum};
 
 use super::*;
-use crate::hash::{BlockHash, decode_row, encode_change, encode_row, push_change};
+use crate::half_hashes::{decode_row, encode_change, encode_row, push_change};
 use crate::record::{Change, Key, Record, encode};
 use crate::{Error, PartialCopy, Pinned};
 
@@ -48,7 +48,7 @@ fn replace_record(pinned: &Pinned, offset: u32, byte: u8) {
 fn bad_blocks(pinned: &Pinned) -> Vec<u32> {
     let is_bad = |&offset: &u32| {
         let reader = pinned.reader(offset..offset + 1).unwrap();
-        let sent = Payload::verify(offset, reader.part().copied.to_vec().into(), &reader.checksums());
+        let sent = Payload::verify(chunk(0), offset, reader.part().copied.to_vec().into(), &reader.checks());
         assert_eq!(sent.clone().ok(), pinned.read(offset..offset + 1).ok());
         sent.is_err()
     };
@@ -57,64 +57,74 @@ fn bad_blocks(pinned: &Pinned) -> Vec<u32> {
 
 #[test]
 fn only_the_block_that_the_disk_has_lost_is_corrupt_whatever_was_written_around_it() {
-    let cut = Patch { keep: LOST + 8192, offset: 0, length: 0 };
-    let grow = Patch::overwrite(LENGTH + 2 * BLOCK_BYTES, 4096);
-    for patch in [Patch::replace(LENGTH), Patch::overwrite(0, 4096), Patch::overwrite(LOST, 4096), cut, grow]
-    {
-        let directory = scratch();
-        let mut drive = open(directory.path()).unwrap();
-        store(&drive, 1, Patch::replace(LENGTH));
-        drive.engine.checkpoint_beyond(0).unwrap();
-        assert_eq!(bad_blocks(&store(&drive, 2, patch)), []);
-        // Else recovery would take a small write from the log again.
-        write(&drive, 1, 3, Patch::replace(LENGTH)).unwrap();
-        replace_record(&committed(&drive), LOST + 4096, 9);
-        for source in ["memory", "log", "index"] {
-            assert_eq!(
-                bad_blocks(&committed(&drive)),
-                [LOST],
-                "{patch:?}, with the record from the {source}"
-            );
-            drop(drive);
-            drive = open(directory.path()).unwrap();
+    for kind in [CheckKind::Crc, CheckKind::Xxh3] {
+        let cut = Patch { keep: LOST + 8192, offset: 0, length: 0 };
+        let grow = Patch::overwrite(LENGTH + 2 * BLOCK_BYTES, 4096);
+        for patch in
+            [Patch::replace(LENGTH), Patch::overwrite(0, 4096), Patch::overwrite(LOST, 4096), cut, grow]
+        {
+            let directory = scratch();
+            let mut drive = open_with(directory.path(), kind);
+            store(&drive, 1, Patch::replace(LENGTH));
+            drive.engine.checkpoint_beyond(0).unwrap();
+            assert_eq!(bad_blocks(&store(&drive, 2, patch)), []);
+            // Else recovery would take a small write from the log again.
+            write(&drive, 1, 3, Patch::replace(LENGTH)).unwrap();
+            replace_record(&committed(&drive), LOST + 4096, 9);
+            for source in ["memory", "log", "index"] {
+                assert_eq!(
+                    bad_blocks(&committed(&drive)),
+                    [LOST],
+                    "{patch:?}, with the record from the {source}"
+                );
+                drop(drive);
+                drive = open_with(directory.path(), kind);
+            }
+            assert!(matches!(stage(&drive, 4, Patch::overwrite(LOST, 4096)), Err(Error::Corrupt)));
         }
-        assert!(matches!(stage(&drive, 4, Patch::overwrite(LOST, 4096)), Err(Error::Corrupt)));
     }
 }
 
 #[test]
-fn a_staged_write_that_the_disk_has_lost_is_found_when_the_drive_is_opened() {
-    let directory = scratch();
-    let drive = open(directory.path()).unwrap();
-    stage(&drive, 1, Patch::replace(LENGTH)).unwrap();
-    replace_record(&drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap(), LOST, 9);
-    drop(drive);
-    assert_eq!(open(directory.path()).unwrap().verify_staged().unwrap(), [(CHAIN, chunk(0), version(1))]);
+pub(super) fn a_staged_write_that_the_disk_has_lost_is_found_when_the_drive_is_opened() {
+    for kind in [CheckKind::Crc, CheckKind::Xxh3] {
+        let directory = scratch();
+        let drive = open_with(directory.path(), kind);
+        stage(&drive, 1, Patch::replace(LENGTH)).unwrap();
+        replace_record(&drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap(), LOST, 9);
+        drop(drive);
+        assert_eq!(
+            open_with(directory.path(), kind).verify_staged().unwrap(),
+            [(CHAIN, chunk(0), version(1))]
+        );
+    }
 }
 
 #[test]
 fn a_block_that_a_repair_has_left_in_place_is_good_only_once_its_own_bytes_are_back() {
-    let directory = scratch();
-    let drive = open(directory.path()).unwrap();
-    let pinned = store(&drive, 1, Patch::replace(LENGTH));
-    replace_record(&pinned, LOST, 9);
-    let payload = Payload::checksummed(0, pinned.read_intact(0..LENGTH).0.into());
-    let lost_blocks = vec![(LOST / BLOCK_BYTES, pinned.checksums()[0])];
-    drive.repair_with_losses(&pinned, &PartialCopy { payload, lost_blocks }).unwrap();
-    assert_eq!(bad_blocks(&committed(&drive)), [LOST]);
-    replace_record(&committed(&drive), LOST, 1);
-    assert_eq!(committed(&drive).read(0..LENGTH), Ok(sealed(1, 0, LENGTH)));
+    for kind in [CheckKind::Crc, CheckKind::Xxh3] {
+        let directory = scratch();
+        let drive = open_with(directory.path(), kind);
+        let pinned = store(&drive, 1, Patch::replace(LENGTH));
+        replace_record(&pinned, LOST, 9);
+        let payload = Payload::checksummed(0, pinned.read_intact(0..LENGTH).0.into());
+        let lost_blocks = vec![(LOST / BLOCK_BYTES, pinned.check(LOST / BLOCK_BYTES))];
+        drive.repair_with_losses(&pinned, &PartialCopy { payload, lost_blocks }).unwrap();
+        assert_eq!(bad_blocks(&committed(&drive)), [LOST]);
+        replace_record(&committed(&drive), LOST, 1);
+        assert_eq!(committed(&drive).read(0..LENGTH), Ok(sealed(1, 0, LENGTH)));
+    }
 }
 
 #[test]
-fn the_previous_release_skips_the_hashes_and_its_records_allow_any_bytes() {
+fn the_first_releases_skip_the_hashes_and_their_records_allow_any_bytes() {
     let directory = scratch();
-    let drive = open(directory.path()).unwrap();
+    let drive = open_with(directory.path(), CheckKind::Crc);
     let record = store(&drive, 1, Patch::replace(LENGTH)).record.clone();
-    let bare = Record { hashes: Vec::new(), ..Record::clone(&record) };
+    let bare = Record { half_hashes: Vec::new(), ..Record::clone(&record) };
     assert_eq!(postcard::take_from_bytes::<Record>(&encode_row(&record)).unwrap().0, bare);
     assert_eq!(*decode_row(&encode(&bare)).unwrap(), bare);
-    assert_eq!(bare.hash(0), BlockHash::UNKNOWN);
+    assert!(!bare.check(chunk(0), 0).fails_half_hash(b"any bytes"));
 
     let (mut body, mut changes) = (Vec::new(), Vec::new());
     encode_change(&mut body, &((CHAIN, chunk(0)), Change::Stage(record.clone())));

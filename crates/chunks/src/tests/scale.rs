@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::{env, fs, io};
 
-use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ClientId, RequestId, Writer};
+use catena_types::{CHUNK_BYTES, ClientId, RequestId, Writer};
 use rand::RngExt;
 use rustix::fs::{Advice, fadvise};
 
@@ -15,10 +15,9 @@ use super::*;
 use crate::Pinned;
 use crate::disk::data::{FILE_BYTES, FILE_STRIDE};
 use crate::disk::directory::{DATA_PREFIX, Directory, INDEX_FILE};
-use crate::hash::BlockHash;
 use crate::index::Index;
 use crate::log::Position;
-use crate::record::{Change, Checksum, Extent, Key, Record};
+use crate::record::{Change, Extent, Key, Record};
 
 const CHUNKS: u64 = 10_000_000;
 /// On both drives, evenly spaced among the records.
@@ -35,8 +34,6 @@ const CHUNKS_PER_GAP: u64 = 4;
 const CHILD_DIRECTORY: &str = "CATENA_SCALE_DIRECTORY";
 
 static CONTENTS: LazyLock<Payload> = LazyLock::new(|| payload(0, 0, CHUNK_BYTES));
-static HASHES: LazyLock<Vec<BlockHash>> =
-    LazyLock::new(|| CONTENTS.bytes().chunks(BLOCK_BYTES as usize).map(BlockHash::of).collect());
 
 fn key(number: u64) -> Key {
     (ChainId((number % CHAINS) as u32), chunk(number))
@@ -49,8 +46,8 @@ fn record(number: u64) -> Record {
     Record {
         state: ChunkState { writers: vec![Writer { request, version: version(1) }], ..state(1, CHUNK_BYTES) },
         extents: vec![Extent { offset: 0, length: CHUNK_BYTES, address }],
-        checksums: CONTENTS.checksums().iter().copied().map(Checksum).collect(),
-        hashes: HASHES.clone(),
+        checks: CONTENTS.checks(CheckKind::Xxh3, chunk(number)),
+        half_hashes: Vec::new(),
     }
 }
 

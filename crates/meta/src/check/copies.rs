@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Deadline, Error};
-use catena_types::{ChainId, ChunkId, TargetId, Version};
+use catena_types::{ChainId, CheckKind, ChunkId, TargetId, Version};
 use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
 use super::Flaw;
@@ -73,7 +73,13 @@ impl Inspector<'_> {
     ) -> Result<Option<Vec<TargetId>>, Error> {
         let first = copies[0].1;
         if copies.len() == members && copies.iter().all(|(_, copy)| copy.version == first.version) {
-            return Ok(minority(copies, |copy| (copy.length, copy.digest)));
+            // Each drive's scrub converts its copy in its own time.
+            let among = |kind| {
+                let copies = copies.iter().copied().filter(|(_, copy)| copy.check_kind == kind).collect();
+                minority(&copies, |copy: &ChunkCopy| (copy.length, copy.digest))
+            };
+            let by_checks = [CheckKind::Xxh3, CheckKind::Crc].into_iter().find_map(among);
+            return Ok(by_checks.or_else(|| minority(copies, |copy| copy.length)));
         }
         Ok(lasting_disagreement(&self.versions(chain, first.chunk)?, &self.versions(chain, first.chunk)?))
     }

@@ -54,5 +54,5 @@ fn shard(digest: u64) -> usize {
 /// Never stored. It differs between processes, so that nobody can choose names that collide.
 pub fn digest(directory: InodeId, name: &[u8]) -> u64 {
     static SECRET: LazyLock<u64> = LazyLock::new(rand::random);
-    xxhash_rust::xxh3::xxh3_64_with_seed(name, directory.0 ^ *SECRET)
+    catena_types::xxh3::xxh3_64_with_seed(name, directory.0 ^ *SECRET)
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_client::{AppendPart, Handle, InodeId, KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
+use catena_types::xxh3::xxh3_64;
 use rustix::io::{Errno, Result};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::fuse::abi::{self, InHeader, TransferIn, WriteOut};

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_client::InodeId;
+use catena_types::xxh3::xxh3_64;
 use parking_lot::Mutex;
 use rustix::param::page_size;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::pinned_pages::{ReadEnd, Unchanged};
 use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};

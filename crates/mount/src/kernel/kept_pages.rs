@@ -14,11 +14,11 @@ use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use catena_client::InodeId;
+use catena_types::xxh3::xxh3_64;
 use parking_lot::Mutex;
 use rustix::io::Result;
 use rustix::param::page_size;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// The kernel's usual limit.
 pub const PIPE_BYTES: usize = 1 << 20;

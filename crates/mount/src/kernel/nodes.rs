@@ -29,9 +29,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use catena_client::{Attributes, InodeId, Owners};
 use catena_types::Era;
+use catena_types::xxh3::xxh3_64_with_seed;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::access::SentAccess;
 use super::records::{NODE, Records, Saved};

@@ -49,7 +49,10 @@ impl Forward {
         Some(Self {
             send_guard,
             to,
-            peer_data: PeerData { origin, ..PeerData::new(envelope, hop, false, &payload) },
+            peer_data: PeerData {
+                origin,
+                ..PeerData::new(envelope, hop, false, &payload, handle.target.drive.check_kind())
+            },
             payload,
         })
     }

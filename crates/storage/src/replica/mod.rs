@@ -23,7 +23,8 @@ use catena_chain::{Action, CopyScope, Envelope, Event, Index, Message, Replica, 
 use catena_chunks::{Class, Error, PartialCopy, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
-    Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, RangeDigest, Refusal, Version,
+    Chain, ChainId, ChainVersion, Check, CheckKind, ChunkId, ChunkState, Moment, Patch, Payload, RangeDigest,
+    Refusal, Version,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -380,10 +381,11 @@ impl ReplicaHandle {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         state.iter().for_each(|state| tombstones.record(self.id, chunk, state));
         let _store = meter.store();
+        self.target.lineage_guard.record_format_level(drive);
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
-            (Some(state), CopyScope::Whole { lost_blocks, lost_checksums }) => {
-                let copy = partial_copy(payload, lost_blocks, lost_checksums);
+            (Some(state), CopyScope::Whole { lost_blocks, lost_checksums, lost_checks }) => {
+                let copy = partial_copy(payload, lost_blocks, lost_checksums, lost_checks);
                 let saved = if lost_blocks.is_empty() { Ok(()) } else { self.save_as_lost(chunk) };
                 saved.and_then(|()| drive.install_with_losses(self.id, chunk, state, &copy))
             }
@@ -419,13 +421,14 @@ impl ReplicaHandle {
     }
 }
 
-/// A lost block whose checksum is not known gets one that its filler does not match.
-fn partial_copy(payload: &Payload, lost_blocks: &[u32], lost_checksums: &[u32]) -> PartialCopy {
-    let with_checksum = |(place, &number): (usize, &u32)| {
-        let unknown = !payload.checksums().get(number as usize)?;
-        Some((number, lost_checksums.get(place).copied().unwrap_or(unknown)))
+/// A lost block whose check is not known gets one that its filler does not match.
+fn partial_copy(payload: &Payload, lost_blocks: &[u32], crcs: &[u32], checks: &[Check]) -> PartialCopy {
+    let with_check = |(place, &number): (usize, &u32)| {
+        let unknown = !payload.check(CheckKind::Crc, number)?.crc()?;
+        let crc = Check::Crc { crc: crcs.get(place).copied().unwrap_or(unknown), half_hash: 0 };
+        Some((number, checks.get(place).copied().unwrap_or(crc)))
     };
-    let lost_blocks = lost_blocks.iter().enumerate().filter_map(with_checksum).collect();
+    let lost_blocks = lost_blocks.iter().enumerate().filter_map(with_check).collect();
     PartialCopy { payload: payload.clone(), lost_blocks }
 }
 

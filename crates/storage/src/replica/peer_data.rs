@@ -2,7 +2,7 @@
 
 use catena_chain::Envelope;
 use catena_chunks::Class;
-use catena_types::Payload;
+use catena_types::{CheckKind, Payload};
 use catena_wire::{Peer, Role};
 use serde::{Deserialize, Serialize};
 
@@ -35,21 +35,17 @@ pub struct PeerData {
     pub origin: Origin,
     pub offset: u32,
     pub length: u32,
+    /// Before format level 5, in place of `checks`.
     pub checksums: Vec<u32>,
+    #[serde(default)]
+    pub checks: Vec<u64>,
 }
 
 impl PeerData {
-    pub fn new(envelope: Envelope, hop: u8, is_background: bool, payload: &Payload) -> Self {
+    pub fn new(envelope: Envelope, hop: u8, is_background: bool, payload: &Payload, kind: CheckKind) -> Self {
+        let (checksums, checks) = payload.checks(kind, envelope.chunk_of_payload()).into_fields();
         let (offset, length) = (payload.offset(), payload.bytes().len() as u32);
-        Self {
-            envelope,
-            hop,
-            is_background,
-            origin: Origin::Client,
-            offset,
-            length,
-            checksums: payload.checksums().to_vec(),
-        }
+        Self { envelope, hop, is_background, origin: Origin::Client, offset, length, checksums, checks }
     }
 }
 

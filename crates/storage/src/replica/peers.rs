@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::{CopyScope, Envelope, Event, Message};
 use catena_chunks::{Error, Pinned};
-use catena_types::{CHUNK_BYTES, ChainVersion, ChunkId, Payload, Version};
+use catena_types::{CHUNK_BYTES, ChainVersion, Checks, ChunkId, Payload, Version};
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service, ThreadPool};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -147,7 +147,8 @@ impl ReplicaHandle {
             }
             let Some(payload) = handle.read_for_copy(&mut envelope, chunk, &pinned) else { return };
             drop(permit);
-            let peer_data = PeerData::new(envelope, COPY_HOP, is_background, &payload);
+            let peer_data =
+                PeerData::new(envelope, COPY_HOP, is_background, &payload, handle.target.drive.check_kind());
             Forward::send_copy(send_guard, to, peer_data, payload);
         });
     }
@@ -158,8 +159,9 @@ impl ReplicaHandle {
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
                 let RepairedChunk { copy, is_final } = self.repair(chunk, pinned);
-                let (lost_blocks, lost_checksums) = copy.lost_blocks.into_iter().unzip();
-                *scope = CopyScope::Whole { lost_blocks, lost_checksums };
+                let lost_checksums = copy.lost_blocks.iter().filter_map(|(_, check)| check.crc()).collect();
+                let (lost_blocks, lost_checks) = copy.lost_blocks.into_iter().unzip();
+                *scope = CopyScope::Whole { lost_blocks, lost_checksums, lost_checks };
                 is_final.then_some(copy.payload)
             }
             (outcome, _) => self.target.check(outcome),
@@ -252,7 +254,8 @@ fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Er
 impl Server {
     /// Any error closes the lane, and the sender's next probe finds the data message missing.
     pub fn receive_peer_data(&self, lane: &mut Lane) -> io::Result<()> {
-        let PeerData { envelope, hop, is_background, origin, offset, length, checksums } = lane.receive()?;
+        let PeerData { envelope, hop, is_background, origin, offset, length, checksums, checks } =
+            lane.receive()?;
         let handle =
             self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
         let handle = handle.ok_or(io::ErrorKind::NotFound)?;
@@ -266,8 +269,8 @@ impl Server {
         };
         let payload = budget::receive(
             lane,
-            (offset, length),
-            &checksums,
+            (envelope.chunk_of_payload(), offset, length),
+            &Checks::from_fields(checksums, checks),
             ((charge, held_hop), &[budget]),
             &self.congestion,
             || (),

@@ -75,8 +75,12 @@ impl ReplicaHandle {
     /// Growing a file can wait for the file system's journal. Under the lock, that wait would block the chain's reads
     /// and the target's input queue. If this fails, the protocol step tries again and handles the error.
     fn reserve_before_lock(&self, chunk: ChunkId, patch: Patch) -> Option<Reservation> {
-        let Target { meter, drive, .. } = &*self.target;
+        let Target { meter, drive, lineage_guard, .. } = &*self.target;
         // This counts as busy time, so that a drive which blocks every write here is still reported as stalled.
-        meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok()
+        let reserve = || {
+            lineage_guard.record_format_level(drive);
+            drive.reserve(self.id, chunk, patch)
+        };
+        meter.time_busy(drive, reserve).ok()
     }
 }

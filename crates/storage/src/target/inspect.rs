@@ -1,7 +1,7 @@
 //! Describes this drive's copies, so that they can be compared with the other members'.
 
 use catena_chunks::{Error, Pinned};
-use catena_types::{ChunkId, ChunkState, Refusal, checksum};
+use catena_types::{Checks, ChunkId, ChunkState, Refusal, checksum};
 use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
 use crate::replica::ReplicaHandle;
@@ -19,9 +19,16 @@ impl ReplicaHandle {
         let mut copies = Vec::new();
         for (chunk, ChunkState { version, length, .. }) in page.iter().filter(|(_, state)| !state.deleted) {
             let Some(pinned) = self.pin(*chunk, *version) else { continue };
-            let checksums = Vec::from_iter(pinned.checksums().into_iter().flat_map(u32::to_le_bytes));
-            let (digest, condition) = (checksum(&checksums), CopyCondition::Intact);
-            let copy = ChunkCopy { chunk: *chunk, version: *version, length: *length, digest, condition };
+            let checks = pinned.checks(0..*length);
+            let (digest, check_kind, condition) = (digest(&checks), checks.kind(), CopyCondition::Intact);
+            let copy = ChunkCopy {
+                chunk: *chunk,
+                version: *version,
+                length: *length,
+                digest,
+                check_kind,
+                condition,
+            };
             copies.push(if reads_data && *length > 0 { self.verify(copy, &pinned)? } else { copy });
         }
         Ok(Inspection { copies, continue_after: page.last().map(|(chunk, _)| *chunk) })
@@ -41,4 +48,11 @@ impl ReplicaHandle {
         };
         Ok(ChunkCopy { condition, ..copy })
     }
+}
+
+fn digest(checks: &Checks) -> u32 {
+    checksum(&match checks {
+        Checks::Crc(crcs) => Vec::from_iter(crcs.iter().flat_map(|crc| crc.to_le_bytes())),
+        Checks::Xxh3(hashes) => Vec::from_iter(hashes.iter().flat_map(|hash| hash.to_le_bytes())),
+    })
 }

@@ -98,8 +98,8 @@ impl LineageGuard {
 
     /// Saves what has changed to the drive. After a failure, the next call tries again.
     pub fn record(&self, drive: &Drive) {
-        let mut recorded = self.recorded.lock();
         self.record_format_level(drive);
+        let mut recorded = self.recorded.lock();
         let lineage = self.latest().filter(|&latest| Some(latest) != *recorded);
         let has_changes = !std::mem::replace(&mut self.latest.lock().are_chains_recorded, true);
         if has_changes && let Err(error) = drive.record_chains(&self.chains()) {
@@ -126,9 +126,14 @@ impl LineageGuard {
         }
     }
 
-    fn record_format_level(&self, drive: &Drive) {
-        let Seen { format_level, recorded_format_level, .. } = *self.latest.lock();
-        if format_level > recorded_format_level {
+    /// Writes call it too, so that a new drive's first chunks have the cluster's formats.
+    pub fn record_format_level(&self, drive: &Drive) {
+        let unrecorded = || {
+            let Seen { format_level, recorded_format_level, .. } = *self.latest.lock();
+            (format_level > recorded_format_level).then_some(format_level)
+        };
+        let Some(_recording) = unrecorded().map(|_| self.recorded.lock()) else { return };
+        if let Some(format_level) = unrecorded() {
             match drive.record_format_level(format_level) {
                 Ok(()) => self.latest.lock().recorded_format_level = format_level,
                 Err(error) => tracing::debug!(%error, "cannot record the format level"),

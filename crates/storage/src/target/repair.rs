@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use catena_chain::Event;
 use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
 use catena_types::{
-    BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, TargetId, Version, checksum,
+    BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Member, Payload, Refusal, TargetId, Version,
 };
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 
@@ -27,8 +27,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the check of an orphan waits for a drive that the manager takes to be up, but that gives no answer.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 const CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// The first that knows [`Request::ReadStored`].
-const READ_STORED_PROTOCOL_VERSION: u16 = 8;
 
 /// The result of a repair.
 pub struct RepairedChunk {
@@ -59,8 +57,6 @@ enum Held {
     Nothing,
     /// It cannot answer now.
     Refused,
-    /// It runs the previous release, which answers only as a member, and never with a staged version.
-    Unknown,
 }
 
 /// What became of an orphan on another drive.
@@ -93,19 +89,20 @@ impl<'a> Reassembly<'a> {
         Some(self.missing.first()?.start..self.missing.last()?.end)
     }
 
-    /// Takes what is missing and intact from another drive's bytes. A block of an older version will do if it has the
-    /// checksum that is wanted, and is known not to have changed.
-    fn fill(&mut self, data: &Data, theirs: &[u8]) {
-        let (state, own_checksums, offset) = (self.own.state(), self.own.checksums(), data.offset as usize);
+    /// Takes what is missing and intact from another drive's bytes. A block of another version will do if it is the same.
+    fn fill(&mut self, chunk: ChunkId, mut data: Data, theirs: &[u8]) {
+        let (state, their_checks, offset) = (self.own.state(), data.take_checks(), data.offset as usize);
         self.missing.retain(|block| {
             let Some(found) = theirs.get(block.start - offset..block.end - offset) else { return true };
+            let (range, number) = (block.start as u32..block.end as u32, block.start as u32 / BLOCK_BYTES);
             let wanted = if data.version == state.version {
-                data.checksums.get((block.start - offset) / BLOCK_BYTES as usize)
+                // This drive's own check may be one that nothing matches.
+                their_checks.get(chunk, data.offset / BLOCK_BYTES, number)
             } else {
-                let is_same = state.is_unchanged_since(data.version, &(block.start as u32..block.end as u32));
-                own_checksums.get(block.start / BLOCK_BYTES as usize).filter(|_| is_same)
+                Some(self.own.check(number))
+                    .filter(|own| state.may_take_block_of(data.version, &range, own.kind()))
             };
-            let is_intact = wanted == Some(&checksum(found));
+            let is_intact = wanted.is_some_and(|check| check.matches(found));
             if is_intact {
                 self.bytes[block.clone()].copy_from_slice(found);
             }
@@ -114,9 +111,8 @@ impl<'a> Reassembly<'a> {
     }
 
     fn finish(self) -> PartialCopy {
-        let (checksums, numbers) =
-            (self.own.checksums(), self.missing.iter().map(|it| it.start / BLOCK_BYTES as usize));
-        let lost_blocks = numbers.map(|number| (number as u32, checksums[number])).collect();
+        let numbers = self.missing.iter().map(|block| block.start as u32 / BLOCK_BYTES);
+        let lost_blocks = numbers.map(|number| (number, self.own.check(number))).collect();
         PartialCopy { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
     }
 }
@@ -268,7 +264,6 @@ impl ReplicaHandle {
                 let is_only_staged = theirs == version && fetch(None)? == held;
                 return Some(if is_only_staged { Fate::Unclear } else { Fate::Committed });
             }
-            (Held::Unknown, _) => false,
             // It may have that version only as staged, and then perhaps no committed one.
             (_, Some(base)) => fetch(Some(base.version))? == Held::Version(base.version),
             // Each drive purges a tombstone in its own time.
@@ -291,20 +286,15 @@ impl ReplicaHandle {
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(holder.address, Instant::now() + FETCH_TIMEOUT)?;
         let route = Route { chain: chain.id, version: chain.version, target: holder.target };
-        let read = Read { route, chunk, offset, length, cached_version: None, verify: false, is_hot: false };
-        let reads_stored = lane.peer().protocol_version >= READ_STORED_PROTOCOL_VERSION;
-        lane.send(&if reads_stored {
-            Request::ReadStored(Read { cached_version: wanted, ..read })
-        } else {
-            Request::Read(read)
-        })?;
+        let read =
+            Read { route, chunk, offset, length, cached_version: wanted, verify: false, is_hot: false };
+        lane.send(&Request::ReadStored(read))?;
         let data = match lane.receive()? {
             Response::Data(data)
                 if data.offset == offset && data.length <= length.next_multiple_of(BLOCK_BYTES) =>
             {
                 data
             }
-            Response::Refused(_) if !reads_stored => return Ok(Held::Unknown),
             Response::Refused(Refusal::Absent) => return Ok(Held::Nothing),
             Response::Refused(_) => return Ok(Held::Refused),
             _ => return Err(io::Error::other("the drive's answer does not fit the request")),
@@ -312,15 +302,13 @@ impl ReplicaHandle {
         let mut buffer = Buffer::new(data.length as usize);
         lane.receive_bytes(&mut buffer)?;
         lanes.put(lane);
-        // A version that is only staged may have been dropped, unless the history names it.
-        if wanted.is_some() || reassembly.own.state().overwrites.iter().any(|it| it.base == data.version) {
-            reassembly.fill(&data, &buffer);
+        // A version that is only staged may have been dropped, unless the history names it. A CRC might not show that.
+        let (own, held) = (reassembly.own, Held::Version(data.version));
+        let is_named = own.state().overwrites.iter().any(|it| it.base == data.version);
+        if wanted.is_some() || is_named || own.check(0).kind() == CheckKind::Xxh3 {
+            reassembly.fill(chunk, data, &buffer);
         }
-        Ok(if reads_stored || wanted == Some(data.version) {
-            Held::Version(data.version)
-        } else {
-            Held::Unknown
-        })
+        Ok(held)
     }
 }
 
@@ -341,17 +329,9 @@ impl Target {
         }
         let pinned = pinned.ok_or(Refusal::Absent)?;
         let (offset, length) = read.span(pinned.length());
-        let checksums = pinned.checksums().into_iter().skip((offset / BLOCK_BYTES) as usize);
-        let data = Data {
-            version: pinned.state().version,
-            chunk_length: pinned.length(),
-            offset,
-            length,
-            checksums: checksums.take(length.div_ceil(BLOCK_BYTES) as usize).collect(),
-            queue_depth: 0,
-            was_cached: false,
-            wants_ack: false,
-        };
-        Ok((data, pinned.read_intact(offset..offset + length).0))
+        let (version, chunk_length, range) =
+            (pinned.state().version, pinned.length(), offset..offset + length);
+        let data = Data { version, chunk_length, offset, length, ..Data::default() };
+        Ok((data.with_checks(pinned.checks(range.clone())), pinned.read_intact(range).0))
     }
 }

@@ -207,10 +207,13 @@ pub struct LogPosition {
 pub struct RelayedWrite {
     /// The chunk, and the change to make to it.
     pub write: Write,
-    /// One checksum for each part of `bytes` that lies in one block.
+    /// Before format level 5, a CRC in place of each of the `checks`.
     pub checksums: Vec<u32>,
     /// The patch's data.
     pub bytes: Bytes,
+    /// One bound check for each part of `bytes` that lies in one block.
+    #[serde(default)]
+    pub checks: Vec<u64>,
 }
 
 /// A meta server's answer to any [`Request`].

@@ -10,7 +10,7 @@ mod state;
 use std::collections::HashSet;
 use std::hash::Hash;
 
-use xxhash_rust::xxh3::Xxh3Default;
+use twox_hash::XxHash3_128;
 
 use self::state::{Move, State};
 
@@ -174,7 +174,16 @@ pub fn explore(scene: &Scene) -> Result<Explored, String> {
 }
 
 fn fingerprint(value: &impl Hash) -> u128 {
-    let mut hasher = Xxh3Default::new();
+    struct Wide(XxHash3_128);
+    impl std::hash::Hasher for Wide {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0.write(bytes);
+        }
+        fn finish(&self) -> u64 {
+            self.0.finish_128() as u64
+        }
+    }
+    let mut hasher = Wide(XxHash3_128::new());
     value.hash(&mut hasher);
-    hasher.digest128()
+    hasher.0.finish_128()
 }

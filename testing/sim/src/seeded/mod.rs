@@ -42,7 +42,7 @@ use std::time::Duration;
 
 use catena_chain::Event;
 use catena_types::ChainId;
-use xxhash_rust::xxh3::Xxh3Default;
+use twox_hash::XxHash3_64;
 
 pub use self::aftermaths::FIRST_AFTERMATH_SEED;
 use self::audit::Destruction;
@@ -81,7 +81,7 @@ pub struct Report {
 /// An error says which promise was broken. With `is_traced`, every event is printed.
 pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
     let mut cluster = Cluster::new(World::new(seed, is_traced));
-    let (mut digest, mut events) = (Xxh3Default::new(), 0);
+    let (mut digest, mut events) = (XxHash3_64::new(), 0);
     while !cluster.has_recovered {
         let happening = cluster.world.advance();
         record(&mut digest, cluster.world.now, &happening);
@@ -102,7 +102,7 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
     })
 }
 
-fn record(digest: &mut Xxh3Default, now: Duration, happening: &Happening) {
+fn record(digest: &mut XxHash3_64, now: Duration, happening: &Happening) {
     now.hash(digest);
     match happening {
         Happening::Arrival { to, packet, .. } => match &**packet {
