@@ -32,7 +32,7 @@ mod workers;
 
 use std::path::PathBuf;
 
-pub use crate::fuse::{FILE_SYSTEM_TYPES, check_device, wanted_pages};
+pub use crate::fuse::{FILE_SYSTEM_TYPES, SharedMappings, check_device, wanted_pages};
 pub use crate::privileges::check_privileges;
 use crate::supervisor::guard::{self, GUARD_VARIABLE};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};

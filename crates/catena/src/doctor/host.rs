@@ -22,13 +22,11 @@ impl Findings {
             Err(error) => self.problem("fuse", error),
         }
         let release = kernel_setting("kernel/osrelease").unwrap_or_default();
-        let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).collect();
         let upgrade = "upgrade the kernel to lift this";
-        if version < vec![6, 6] {
-            self.warning(
-                "kernel",
-                format!("Linux {release} refuses mmap with MAP_SHARED, which needs 6.6; {upgrade}"),
-            );
+        match catena_mount::SharedMappings::of_this_kernel().map(catena_mount::SharedMappings::advice) {
+            Ok(None) => self.ok("kernel", format!("Linux {release} allows mmap with MAP_SHARED")),
+            Ok(Some(advice)) => self.warning("kernel", advice),
+            Err(error) => self.warning("kernel", format!("{error:#}")),
         }
         // A mount raises the limit by itself if it may. Root in a container may not.
         let may_raise = access(Path::new(SETTINGS).join(PAGE_LIMIT), Access::WRITE_OK).is_ok();

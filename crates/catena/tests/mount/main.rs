@@ -2,6 +2,7 @@
 //! each trap that the adapter avoids.
 
 mod ambiguous_writes;
+mod kernels;
 mod lifecycle;
 mod listings;
 mod locks;

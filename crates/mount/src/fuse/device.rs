@@ -91,7 +91,12 @@ impl AsFd for Device {
 
 impl Device {
     /// Answers the kernel's first request. `page_limit` is what `raise_page_limit` gave before mounting.
-    pub(super) fn negotiate(descriptor: OwnedFd, page_limit: usize) -> anyhow::Result<Self> {
+    /// `may_share_mappings` is given the kernel's minor version, if that offers `MAP_SHARED`.
+    pub(super) fn negotiate(
+        descriptor: OwnedFd,
+        page_limit: usize,
+        may_share_mappings: impl FnOnce(u32) -> bool,
+    ) -> anyhow::Result<Self> {
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         let length = retry_on_intr(|| rustix::io::read(&descriptor, &mut buffer[..]))
             .context("cannot read the kernel's first request")?;
@@ -105,9 +110,11 @@ impl Device {
         );
         let extended = u64::from(offer.flags) & INIT_EXT != 0;
         let high_flags: u32 = if extended { arguments.take()? } else { 0 };
-        let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & wanted_capabilities();
+        let mut agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & wanted_capabilities();
+        if agreed & DIRECT_IO_ALLOW_MMAP != 0 && !may_share_mappings(offer.minor) {
+            agreed &= !DIRECT_IO_ALLOW_MMAP;
+        }
         let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
-        warn_of_limits(agreed, pages);
         let minor = abi::MINOR.min(offer.minor);
         let device =
             Self::inherit(descriptor, Negotiated { minor, capabilities: agreed, max_request_pages: pages });
@@ -131,6 +138,10 @@ impl Device {
     /// A device that another process has negotiated.
     pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
         Self { descriptor, negotiated, drops: Drops::default(), notifying: AtomicU64::new(0) }
+    }
+
+    pub(super) fn allows_shared_mappings(&self) -> bool {
+        self.negotiated.capabilities & DIRECT_IO_ALLOW_MMAP != 0
     }
 
     pub fn negotiated(&self) -> Negotiated {
@@ -361,13 +372,4 @@ fn describe_split_calls(pages: usize) -> String {
         pages.saturating_sub(1) * page_size() / 1024,
         wanted_pages()
     )
-}
-
-fn warn_of_limits(agreed: u64, pages: usize) {
-    if pages < wanted_pages() {
-        tracing::warn!("{}", describe_split_calls(pages));
-    }
-    if agreed & DIRECT_IO_ALLOW_MMAP == 0 {
-        tracing::warn!("mmap with MAP_SHARED will fail with ENODEV; it needs Linux 6.6 or later");
-    }
 }

@@ -13,6 +13,7 @@ mod mapped_nodes;
 mod mount_point;
 pub mod own_calls;
 pub mod own_mount;
+mod probe;
 mod read_ahead;
 pub mod reply_memory;
 mod request;
@@ -31,6 +32,7 @@ pub use device::{
 pub use inspections::Inspections;
 pub use mapped_nodes::{MappedNodes, drop_usable_pages};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
+pub use probe::SharedMappings;
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};
 pub use retrievals::Retrievals;

@@ -18,6 +18,7 @@ use rustix::process::{getegid, geteuid};
 use serde::{Deserialize, Serialize};
 
 use super::ReadAheadSetting;
+use super::SharedMappings;
 use super::block_mount::{self, LoopDevice, hold_until_exit};
 use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
@@ -28,6 +29,9 @@ const PLAIN_TYPE: &str = "fuse.catena";
 const BLOCK_TYPE: &str = "fuseblk.catena";
 /// The types that a mount may have in the kernel's tables.
 pub const FILE_SYSTEM_TYPES: [&str; 2] = [PLAIN_TYPE, BLOCK_TYPE];
+
+/// The version of FUSE in Linux 6.9, whose shared mappings need no probe.
+const SOUND_MAPPINGS_MINOR: u32 = 40;
 
 /// The major and minor number that identify a mount on its host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -104,7 +108,17 @@ impl MountPoint {
         };
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
         let mounted = Mounted { device: DeviceNumber::at(CWD, &self.path).ok(), path: Some(self.path) };
-        let device = Device::negotiate(descriptor, page_limit)?;
+        let mut mappings = SharedMappings::Refused;
+        let device = Device::negotiate(descriptor, page_limit, |minor| {
+            mappings = match read_only || minor >= SOUND_MAPPINGS_MINOR {
+                true => SharedMappings::Work,
+                false => SharedMappings::of_this_kernel()
+                    .inspect_err(|error| tracing::warn!("{error:#}"))
+                    .unwrap_or(SharedMappings::Broken),
+            };
+            mappings == SharedMappings::Work
+        })?;
+        mappings.advice().inspect(|advice| tracing::warn!("{advice}"));
         if let Some(Err(error)) = as_block {
             tracing::warn!(
                 "syncfs and sync will save nothing, as the mount cannot have the type fuseblk: {error:#}"
@@ -180,7 +194,7 @@ pub fn check_device() -> Result<()> {
     open_device().map(drop)
 }
 
-fn open_device() -> Result<OwnedFd> {
+pub(super) fn open_device() -> Result<OwnedFd> {
     let opened = OpenOptions::new().read(true).write(true).open(DEVICE);
     opened.map(OwnedFd::from).map_err(|error| {
         let advice = match Errno::from_io_error(&error) {
