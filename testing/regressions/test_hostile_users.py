@@ -92,7 +92,7 @@ def race_with_chmod(lab, call, modes=(0o755, 0o700), is_covered=False):
     there.mkdir()
     write_file(there / "secret", b"secret")
     directory, core = os.open(here, os.O_RDONLY), max(os.sched_getaffinity(0))
-    if is_covered:  # The mount then cannot make the kernel fetch the mode, and has only its own check.
+    if is_covered:
         lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
 
     def apply_old_answers_late():
@@ -159,7 +159,6 @@ def test_no_caller_is_refused_by_the_old_mode(lab):
     expect(not was_refused, "access went by the old mode")
 
 
-@known_issue("old-mode-is-used-after-chmod", sometimes=True)
 def test_access_goes_by_the_new_mode_although_the_mount_point_is_covered(lab):
     is_allowed = race_with_chmod(lab, may_use(os.W_OK), (0o777, 0o755), is_covered=True)
     expect(not is_allowed, "access went by the old mode")

@@ -22,8 +22,6 @@ from harness import (
 LONG, SHORT = 100_000, 50_000
 MS_BIND = 4096
 STALE_END = known_issue("seek-to-the-end-gave-an-old-size", sometimes=True)
-OLD_REFUSAL = known_issue("truncate-hid-another-hosts-chmod", sometimes=True)
-UNMOUNTED = known_issue("chmod-removed-a-bind-mount")
 
 
 @pytest.mark.parametrize("is_covered", [False, pytest.param(True, marks=STALE_END)])
@@ -69,7 +67,7 @@ def test_a_seek_finds_the_end_of_a_shortened_file_after_a_crash(lab):
         expect(end == SHORT, f"a file of {SHORT} bytes ends at {end}")
 
 
-@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=UNMOUNTED)])
+@pytest.mark.parametrize("is_open", [False, True])
 def test_a_bind_mount_on_a_file_outlasts_another_hosts_chmod_and_chown(lab, is_open):
     lab.up()
     here, there = lab.paths("config")
@@ -122,7 +120,7 @@ def test_a_file_that_keeps_its_node_has_its_new_mode_at_once(lab):
             time.sleep(0.003)
 
 
-@pytest.mark.parametrize("mode", [0o600, pytest.param(0o644, marks=OLD_REFUSAL)], ids=oct)
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=oct)
 def test_another_hosts_chmod_applies_before_a_truncates_caller_has_run_again(lab, mode):
     lab.up()
     os.chmod(lab.path(1, ""), 0o755)

@@ -569,7 +569,7 @@ def test_a_rename_from_a_moved_directory_reaches_its_old_parent_only_without_dot
     lab.up()
     work_in_a_moved_directory(lab)
     old_parent = os.open(lab.path(0, "running"), os.O_RDONLY)
-    if mount_point == "covered":  # The mount then cannot correct the kernel's record.
+    if mount_point == "covered":
         lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
     os.symlink("..", "up")
     for path in ("../state", "up/state"):
@@ -683,7 +683,6 @@ def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
     expect(not fails, f"stat gives {attempt(os.stat, used)!r}")
 
 
-@known_issue("open-after-a-failed-move-gave-estale", sometimes=True)
 def test_several_threads_can_open_a_renamed_file_in_a_moved_directory_beside_renames(lab):
     def hold_the_rename_lock():
         while True:
@@ -822,7 +821,6 @@ def move_with_one_instruction(target, source, length):
     move(target, source, length)
 
 
-@known_issue("two-mappings-on-one-host-disagree", sometimes=True)
 def test_bytes_can_be_copied_within_a_page_between_two_mappings_of_a_renamed_file(lab):
     def copy():
         source, target = Mapping(before, PAGE), Mapping(after, PAGE)

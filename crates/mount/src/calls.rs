@@ -4,6 +4,7 @@
 //! So, as on a hard NFS mount, any signal ends a wait for a lock, and only a fatal one ends any other.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_client::{Handle, Interrupt};
@@ -66,6 +67,8 @@ pub struct Call<'calls> {
     pub interrupt: Interrupt,
     /// It is a wait for a lock that began during a handover. It gets the lock only if that is free.
     pub must_not_wait: bool,
+    /// Shows others that a forced reply has not been sent yet.
+    pub forcing: Option<Arc<()>>,
     /// It is an `fsync` of this handle.
     pub synced: Option<Handle>,
 }
@@ -94,6 +97,7 @@ impl Calls {
             unique: header.unique,
             interrupt,
             must_not_wait: suspended_by.is_some(),
+            forcing: None,
             synced: None,
         })
     }

@@ -9,13 +9,16 @@ use rustix::io::{Errno, Result};
 use super::{Adapter, is_warning_due, is_write_back};
 use crate::fuse::Request;
 use crate::fuse::abi::{LockIn, OpenIn, opcode::*};
-use crate::kernel::nodes::ROOT_NODE;
+use crate::kernel::nodes::{ROOT_NODE, is_stand_in};
 
 const HIDDEN_THREAD: u32 = 0;
 
 impl Adapter {
     /// Call first, for every request.
-    pub(super) fn admit(&self, request: &Request) -> Result<()> {
+    pub(super) fn admit(&self, node: u64, request: &Request) -> Result<()> {
+        if is_stand_in(node) && !needs_no_caller(request)? {
+            return Err(Errno::STALE);
+        }
         if self.is_read_only && is_change(request)? {
             return Err(Errno::ROFS);
         }

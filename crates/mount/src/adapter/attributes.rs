@@ -112,13 +112,9 @@ impl Adapter {
             attributes
         };
         self.kept_pages.note_truncate(attributes.inode, attributes.size);
-        // Until a truncate's caller next runs, the kernel keeps its old mode and ignores all other replies.
-        if has(set::SIZE) {
-            self.nodes.note_owners(node, &attributes);
-        }
         self.nodes.replace_owners(node, &attributes);
         let is_behind = self.files.may_be_shorter_than(node, attributes.size);
-        self.files.note_forced_update(node, header.unique, &attributes, has(set::SIZE));
+        self.files.note_forced_update(node, header.unique, &attributes);
         // As for `fallocate`, but a truncate could not wait for a drop. With settled pages the kernel knew the old size.
         if is_behind && !self.client.has_settled_pages(attributes.inode) {
             self.files.raise_before_answer(node, attributes.size);

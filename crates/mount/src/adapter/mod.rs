@@ -11,7 +11,6 @@ mod copy;
 mod growth;
 mod immutable;
 mod locks;
-mod modes;
 mod moves;
 mod names;
 mod open;
@@ -36,7 +35,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Client, Handle, InodeId, ZeroCopyBuffer};
+use catena_client::{Attributes, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -55,11 +54,13 @@ use crate::fuse::abi::{
     WRITE_CACHE, WriteOut, opcode,
 };
 use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals};
+use crate::kernel::access::Access;
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
 use crate::kernel::files::Files;
 use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
+use crate::kernel::lookup_runs::LookupRuns;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::pinned_pages::{PinnedPages, PinnedRead};
 use crate::kernel::read_buffers::ReplyPermit;
@@ -84,6 +85,7 @@ pub struct Adapter {
     windows: ReadAheadWindows,
     approvals: Approvals,
     retries: Retries,
+    lookup_runs: LookupRuns,
     permits: Permits,
     inspections: Inspections,
     /// Bounds the threads that wait for the kernel's locks on directories.
@@ -157,7 +159,8 @@ impl Adapter {
             baselines: Arc::new(baselines),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
-            retries: Retries::restore(&records)?,
+            retries: Retries::default(),
+            lookup_runs: LookupRuns::default(),
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
@@ -204,8 +207,9 @@ impl Adapter {
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
-        self.admit(&request)?;
-        self.check_permissions(node, &request)?;
+        self.admit(node, &request)?;
+        self.check_xattr_change(&request)?;
+        call.forcing = self.begin_forced_reply(node, &request);
         let turn = self.await_turn(node, &request)?;
         if let Some(file) = forces_update_of(node, &request)? {
             let (header, mut keeper) = (request.header, None);
@@ -342,12 +346,6 @@ impl Adapter {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
-        if let Some(work) = self.ruling_out_renames(node) {
-            self.directory_waits.run_for(header.uid, || {
-                work();
-                Some(())
-            });
-        }
         let mut found = self.fetch_attributes(node, header, keeper)?;
         if flags & GETATTR_FH != 0 && self.remembers_more_than(node, &found) {
             // The mount's own request needs a keeper too, and could wait for a recall that this one holds up.
@@ -356,9 +354,15 @@ impl Adapter {
             found = self.fetch_attributes(node, header, keeper)?;
         }
         let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
-        self.nodes.note_owners(node, &found);
-        self.apply_new_mode(node, header, &found);
-        self.check_getattr(node, header, &found)?;
+        // A request that names a handle is for the size alone.
+        if flags & GETATTR_FH == 0 {
+            self.apply_access(node, header, &found)?;
+        } else {
+            self.nodes.access(node, |kernel| kernel.note_reply(Access::of(&found)));
+        }
+        if found.kind == Kind::Directory {
+            self.lookup_runs.begin(header.pid);
+        }
         self.last_directories.note_getattr(header.pid, node, &found, parent);
         Ok(if client.is_immutable(inode) {
             immutable::attr_reply(found)

@@ -270,7 +270,7 @@ impl Adapter {
         let Some(node) = self.mover.take_lookup(header, parent, name) else { return Ok(None) };
         let attributes = self.client.getattr(self.nodes.inode(node)).errno()?;
         self.nodes.begin_move(node).ok_or(Errno::NOENT)?;
-        self.nodes.note_owners(node, &attributes);
+        self.apply_owners(node, header, &attributes);
         Ok(Some(entry_reply(node, attributes)))
     }
 

@@ -13,13 +13,13 @@ use super::zeroing::{Keeper, SizedCall};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
-    CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn, opcode,
+    CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenOut, Rename2In, TransferIn, opcode,
 };
+use crate::kernel::lookup_runs::Earlier;
 use crate::kernel::nodes::Dentry;
 
 /// More entries than this in one reply would only be memory held.
 const MAX_LISTING_BYTES: usize = 64 << 10;
-pub(super) const STICKY: u16 = 0o1000;
 
 /// The kernel has applied the umask to `mode`.
 fn creator(header: InHeader, mode: u32) -> Creator {
@@ -53,7 +53,7 @@ impl Adapter {
             return Ok(reply);
         }
         let reply = self.entry(header, parent, name, |dentry| {
-            let found = self.find_with_applied_mode(header, || self.client.lookup(dentry.parent, name));
+            let found = self.find(header.pid, dentry);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
@@ -70,16 +70,28 @@ impl Adapter {
         }
     }
 
-    /// If some lookups of a FIFO or a socket may be a rename's, returns work that waits until they cannot be. A rename
-    /// holds the directory's lock from before its first lookup, so none is left once that lock has been free.
-    pub(super) fn ruling_out_renames(&self, node: u64) -> Option<impl FnOnce() + use<>> {
-        let (lookups, nodes, device) =
-            (self.nodes.pipe_lookups(node)?, self.nodes.clone(), self.device.clone());
-        Some(move || {
-            if lookups.dentries.iter().all(|it| device.await_directory_lock(it.parent_node, &it.name)) {
-                nodes.rule_out_renames(node, &lookups);
+    fn find(&self, thread: u32, dentry: &Dentry) -> catena_client::Result<Attributes> {
+        let found = self.client.lookup(dentry.parent, &dentry.name);
+        let may_go_on = found.as_ref().is_ok_and(|it| matches!(it.kind, Kind::Directory | Kind::Symlink));
+        match (found, self.retries.take(thread, dentry, !may_go_on)) {
+            (Err(absent), Some(earlier)) if absent.errno() == libc::ENOENT => {
+                self.client.getattr(earlier).or(Err(absent))
             }
-        })
+            (found, _) => found,
+        }
+    }
+
+    /// Whether the kernel could take a lookup of `inode` at `dentry` to show that a rename has nothing to do, although
+    /// another host has just made that rename.
+    fn may_hide_lost_rename(&self, header: InHeader, dentry: &Dentry, inode: InodeId) -> bool {
+        match self.lookup_runs.note_lookup(header.pid, dentry, inode) {
+            Earlier::No => false,
+            Earlier::At(first) => {
+                let names = [&first, dentry].map(|dentry| (dentry.parent, &*dentry.name));
+                !self.client.has_names(inode, &names).unwrap_or(false)
+            }
+            Earlier::Unknown => self.nodes.has_had_other_name(inode, dentry) && self.may_be_renaming(header),
+        }
     }
 
     pub(super) fn mkdir(
@@ -140,39 +152,29 @@ impl Adapter {
             return self.view_entry_reply(dentry.parent, attributes);
         }
         let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
-        if kind == Kind::Directory {
-            if thread.is_some() {
-                self.follow_move(header, inode, dentry);
-            }
-            let node = self.nodes.select_directory_node(inode, dentry, thread);
-            self.nodes.note_owners(node, &attributes);
-            return entry_reply(node, attributes);
-        }
-        // After an error the answer is no, which costs a second node and is always safe.
-        let are_links = |dentries: &[Dentry]| {
-            let names = Vec::from_iter(dentries.iter().map(|dentry| (dentry.parent, &*dentry.name)));
-            self.client.has_names(inode, &names).unwrap_or(false)
-        };
-        let verified = self.nodes.verify(inode, dentry, are_links);
         let node = match kind {
-            Kind::File => self.files.select_node(&attributes, fetched_after, header.uid, dentry, &verified),
-            Kind::Fifo | Kind::Socket => {
-                let node = self.nodes.select_pipe_node(inode, dentry, &verified, thread);
-                // The lookup may hold the lock itself, so only a later `GETATTR` can wait for it.
-                self.ruling_out_renames(node)
-                    .into_iter()
-                    .for_each(|work| self.directory_waits.start_for(header.uid, work));
-                node
+            Kind::Directory => {
+                if let Some(thread) = thread {
+                    self.nodes.follow_move(inode, dentry, thread, || self.may_be_renaming(header));
+                }
+                self.nodes.select_directory_node(&attributes, dentry, thread)
             }
-            _ => self.nodes.select_node(inode, dentry, &verified, |_| true),
+            _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
+                self.nodes.stand_in()
+            }
+            Kind::File => self.files.select_node(&attributes, fetched_after, dentry),
+            _ => self.nodes.select_node(&attributes, dentry),
         };
-        self.nodes.note_owners(node, &attributes);
+        match header.opcode {
+            opcode::LINK => self.nodes.replace_owners(node, &attributes),
+            _ => self.apply_owners(node, header, &attributes),
+        }
         entry_reply(node, attributes)
     }
 
-    /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
-    /// So if another host has created it meanwhile, it is opened here only if the caller plainly may;
-    /// otherwise `ESTALE` makes the kernel start over, find the file and check for itself.
+    /// The kernel has just found no such name. It checks no permission on a file that it takes for new, and applies the
+    /// reply without the file's lock. So if another host has created the file meanwhile, the kernel must
+    /// [start again](crate::kernel::retries), and find it.
     pub(super) fn create(
         &self,
         header: InHeader,
@@ -189,8 +191,11 @@ impl Adapter {
                 Err(Errno::EXIST) if !options.exclusive => {}
                 Err(errno) => return Err(errno),
             }
-            match self.open_existing(header, request, name) {
-                Ok(existing) => break existing.ok_or_else(|| self.retries.request(header.pid, None))?,
+            match self.client.lookup(dentry.parent, name).errno() {
+                Ok(found) => {
+                    self.retries.expect(header.pid, dentry, found.inode);
+                    return Err(Errno::STALE);
+                }
                 Err(Errno::NOENT | Errno::STALE) => {}
                 Err(errno) => return Err(errno),
             }
@@ -202,31 +207,6 @@ impl Adapter {
             attributes.size = size;
         }
         Ok([self.reply_with_entry(header, &dentry, attributes, fetched_after), encode(open)].concat())
-    }
-
-    fn open_existing(
-        &self,
-        header: InHeader,
-        request: CreateIn,
-        name: &[u8],
-    ) -> Result<Option<(Attributes, OpenOut)>> {
-        let mut attributes = self.client.lookup(InodeId(header.node), name).errno()?;
-        let needed = if header.uid == attributes.uid { 0o600 } else { 0o066 };
-        if attributes.kind != Kind::File || (header.uid != 0 && attributes.permissions & needed != needed) {
-            return Ok(None);
-        }
-        // `fs.protected_regular` can forbid this even to root.
-        if header.uid != attributes.uid
-            && self.client.getattr(InodeId(header.node)).errno()?.permissions & STICKY != 0
-        {
-            return Ok(None);
-        }
-        let open =
-            self.open(attributes.inode, OpenIn { flags: request.flags, open_flags: request.open_flags })?;
-        if request.flags & libc::O_TRUNC != 0 {
-            attributes.size = 0;
-        }
-        Ok(Some((attributes, open)))
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {

@@ -20,14 +20,6 @@ impl Adapter {
     /// Serves `OPEN`, which the kernel sends for an existing file after a lookup and a permission check.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
-        // The kernel starts over, and its lookup gets either a new node or the node that has the pages.
-        let is_retry = self.retries.take(header.pid) || self.nodes.may_have_failed_move(header.pid);
-        if self.files.may_have_stale_permissions(node, header.uid) {
-            return Err(self.retries.request(header.pid, None));
-        }
-        if !is_retry && let Some(successor) = self.files.transfer_dentry(inode, node, header.uid) {
-            return Err(self.retries.request(header.pid, Some(successor)));
-        }
         if OpenOptions::from_flags(request.flags).write && !self.client.is_open_for_writing(inode) {
             self.growth.repeat_doubtful_raise(inode, node);
         }

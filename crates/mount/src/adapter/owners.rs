@@ -1,19 +1,21 @@
-//! Checks `chmod`, `chown` and `utimensat` against the inode's present owners.
+//! Checks `chmod`, `chown`, `utimensat` and changes to a sticky directory's extended attributes against the inode's present owners.
 //!
 //! For these calls the kernel compares the caller with the owners that it has cached, and does not fetch them first.
-//! Its check stands if it is [known to have the present ones](crate::kernel::nodes::Nodes::has_owners). Otherwise the
+//! Its check stands if it is [known to have the present ones](crate::kernel::access). Otherwise the
 //! mount repeats the check, with the groups and capabilities that `/proc` shows. Meta then makes the change only if the
 //! owners are still the same.
 
-use catena_client::{AttributeChanges, Attributes, InodeId, NewTime, Owners, Ownership, SetIdRule};
+use catena_client::{AttributeChanges, Attributes, InodeId, Kind, NewTime, Owners, Ownership, SetIdRule};
 use rustix::io::{Errno, Result};
 use rustix::thread::CapabilitySet;
 
 use super::{Adapter, ToErrno};
-use crate::fuse::abi::InHeader;
+use crate::fuse::Request;
+use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, Rights};
 
 const SET_GROUP: u16 = 0o2000;
+const STICKY: u16 = 0o1000;
 
 impl Adapter {
     /// For changes other than a truncate, which rests on the permission to write.
@@ -32,7 +34,8 @@ impl Adapter {
             let owners = Owners { uid: present.uid, gid: present.gid };
             self.check_empty_change(node, header, present, changes)?;
             let mut changes = AttributeChanges { if_owned_by: Some(owners), ..changes };
-            if !self.nodes.has_owners(node, owners) {
+            if self.nodes.access(node, |kernel| kernel.known()).flatten().is_none_or(|it| it.owners != owners)
+            {
                 changes = check(header.uid, caller::rights(header, owners), present, changes)?;
             }
             match self.client.setattr(inode, None, changes) {
@@ -40,6 +43,39 @@ impl Adapter {
                 outcome => return outcome.errno(),
             }
         }
+    }
+
+    /// Only its owner may change the attributes under `user.` of a sticky directory.
+    pub(super) fn check_xattr_change(&self, request: &Request) -> Result<()> {
+        let (header, mut arguments) = (request.header, request.arguments.clone());
+        match header.opcode {
+            opcode::SETXATTR => _ = arguments.take::<u64>()?,
+            opcode::REMOVEXATTR => {}
+            _ => return Ok(()),
+        }
+        if header.uid == 0 || !arguments.name()?.starts_with(b"user.") {
+            return Ok(());
+        }
+        let Ownership { kind, uid, gid, permissions } =
+            self.client.ownership(InodeId(header.node)).errno()?;
+        let may_override = || {
+            caller::rights(header, Owners { uid, gid })
+                .is_some_and(|it| it.capabilities.contains(CapabilitySet::FOWNER))
+        };
+        let is_allowed =
+            kind != Kind::Directory || permissions & STICKY == 0 || header.uid == uid || may_override();
+        is_allowed.then_some(()).ok_or(Errno::PERM)
+    }
+
+    /// Whether the caller is known to be allowed to write the file, or owns it and so could allow herself.
+    pub(super) fn may_write(&self, node: u64, header: InHeader) -> bool {
+        let touch = AttributeChanges { modified: Some(NewTime::Now), ..AttributeChanges::default() };
+        let allows = |present @ Ownership { uid, gid, .. }| {
+            let rights = caller::rights(header, Owners { uid, gid });
+            rights.is_some() && check(header.uid, rights, present, touch).is_ok()
+        };
+        let ownership = || self.client.ownership(self.nodes.inode(node));
+        header.uid == 0 || ownership().is_ok_and(|present| header.uid == present.uid || allows(present))
     }
 
     /// Linux lets anyone call `chown(path, -1, -1)`. The caller gives the kernel the size in the answer whenever she next
@@ -84,9 +120,8 @@ fn check(
         if changes.permissions.is_some() || times.iter().any(|time| matches!(time, Some(NewTime::At(_)))) {
             return Err(Errno::PERM);
         }
-        let may_write = inode.permissions & 0o002 != 0
-            || (inode.permissions & 0o020 != 0 && is_in(inode.gid))
-            || has(CapabilitySet::DAC_OVERRIDE);
+        let bit = if is_in(inode.gid) { 0o020 } else { 0o002 };
+        let may_write = inode.permissions & bit != 0 || has(CapabilitySet::DAC_OVERRIDE);
         if times != [None; 2] && !may_write {
             return Err(Errno::ACCESS);
         }

@@ -18,7 +18,6 @@ use super::Adapter;
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::CallerMemory;
-use crate::kernel::nodes::Dentry;
 
 /// Nothing tells of a thread's end, so all are forgotten at this number.
 const MAX_THREADS: usize = 1 << 16;
@@ -97,15 +96,13 @@ impl Adapter {
         self.inspections.run(header, inspect) != Some(false)
     }
 
-    /// For a lookup that has found the directory `inode`.
-    pub(super) fn follow_move(&self, header: InHeader, inode: InodeId, dentry: &Dentry) {
+    pub(super) fn may_be_renaming(&self, header: InHeader) -> bool {
         let is_plain_call = move || {
             Some(
                 !matches!(caller::system_call(header.pid)?, SystemCall::Rename { .. })
                     && !caller::is_io_uring_worker(header.pid),
             )
         };
-        let may_be_renaming = || self.inspections.run(header, is_plain_call) != Some(true);
-        self.nodes.follow_move(inode, dentry, header.pid, may_be_renaming);
+        self.inspections.run(header, is_plain_call) != Some(true)
     }
 }

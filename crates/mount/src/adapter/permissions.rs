@@ -1,151 +1,128 @@
-//! Repeats the kernel's check of the mode bits, for inodes whose owners or mode another host has changed.
+//! Gives the kernel an inode's present owners and mode before it checks a permission.
 //!
-//! The kernel fetches the attributes for each check. But it ignores the reply if it has applied another since it asked,
-//! even an older one, and then checks against the old mode. The mount cannot see which replies were ignored. It only
-//! ever refuses what the present mode forbids, so the kernel's check still decides everything else.
+//! The kernel sends `GETATTR` before each check, but [may ignore the reply](crate::kernel::access). So that request is
+//! answered only once the kernel is known to have what the reply says. After another host's change, that takes a
+//! *correction*: a [settle](crate::fuse::settle) that carries the new attributes.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Kind, Owners, Ownership};
+use catena_client::{Attributes, Kind, Owners};
 use rustix::io::{Errno, Result};
-use rustix::thread::CapabilitySet;
 
-use super::names::STICKY;
+use super::attributes::attr_reply;
 use super::{Adapter, ToErrno};
-use crate::fuse::abi::{InHeader, OpenIn, SetattrIn, opcode, set};
-use crate::fuse::caller::{self, Rights, SystemCall};
-use crate::fuse::{Arguments, Request};
+use crate::fuse::abi::{InHeader, opcode};
+use crate::fuse::own_calls::remembered_status;
+use crate::fuse::settle::Means;
+use crate::fuse::{Request, caller};
+use crate::kernel::access::{Access, KernelAccess};
 
-const READ: u16 = 4;
-const WRITE: u16 = 2;
-const SEARCH: u16 = 1;
-/// Marks the `open` of a program, which needs no permission to read.
-const OPEN_FOR_EXEC: i32 = 0x20;
-/// The kernel can use the old mode only in calls that were under way when the mount first saw the new one. So a hidden
-/// caller, which may have capabilities, is held to the mode bits only for this long, and so is a `GETATTR`.
-const MAX_RACE_TIME: Duration = Duration::from_secs(10);
+/// After this long without a correction, the request fails. A truncate that waits for a dead host's lease ends sooner.
+const MAX_CORRECTION_TIME: Duration = Duration::from_secs(30);
+const ATTEMPT_TIME: Duration = Duration::from_millis(20);
+const ATTEMPT_INTERVAL: Duration = Duration::from_micros(500);
 
 impl Adapter {
-    pub(super) fn check_permissions(&self, node: u64, request: &Request) -> Result<()> {
-        let (header, arguments) = (request.header, &mut request.arguments.clone());
-        let needed = match header.opcode {
-            _ if header.uid == 0 => return Ok(()),
-            opcode::LOOKUP => SEARCH,
-            opcode::OPENDIR => READ,
-            opcode::OPEN => match arguments.take::<OpenIn>()?.flags & (libc::O_ACCMODE | OPEN_FOR_EXEC) {
-                libc::O_RDONLY => READ,
-                libc::O_WRONLY => WRITE,
-                OPEN_FOR_EXEC => return Ok(()),
-                _ => READ | WRITE,
-            },
-            opcode::SETATTR
-                if arguments.take::<SetattrIn>()?.valid & (set::SIZE | set::HANDLE) == set::SIZE =>
-            {
-                WRITE
-            }
-            opcode::GETXATTR | opcode::SETXATTR | opcode::REMOVEXATTR => {
-                return self.check_xattr(node, header, arguments);
-            }
-            opcode::CREATE | opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => WRITE | SEARCH,
-            opcode::LINK | opcode::UNLINK | opcode::RMDIR => WRITE | SEARCH,
-            opcode::RENAME | opcode::RENAME2 => {
-                self.check_mode(arguments.take()?, header, WRITE | SEARCH)?;
-                WRITE | SEARCH
-            }
-            _ => return Ok(()),
+    /// If the kernel will apply the reply to this request whatever happens, returns a token to keep until that is sent.
+    pub(super) fn begin_forced_reply(&self, node: u64, request: &Request) -> Option<Arc<()>> {
+        let node = match request.header.opcode {
+            opcode::SETATTR => node,
+            opcode::LINK => request.arguments.clone().take().ok()?,
+            _ => return None,
         };
-        self.check_mode(node, header, needed)
+        let serving = Arc::new(());
+        self.nodes.access(node, |kernel| kernel.begin_forced(request.header.pid, Arc::downgrade(&serving)));
+        Some(serving)
     }
 
-    /// `access` and `chdir` send nothing after the `GETATTR` for the kernel's check, so that request must fail instead.
-    pub(super) fn check_getattr(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
-        let changed_at = self.nodes.access_changed_at(node).filter(|it| it.elapsed() <= MAX_RACE_TIME);
-        let Some(changed_at) = changed_at else { return Ok(()) };
-        let Attributes { kind, uid, gid, permissions, .. } = *found;
-        let present = Ownership { kind, uid, gid, permissions };
-        let allows = |needed| is_allowed(header, (present, changed_at), needed);
-        // A directory that may be searched may be only on the way to the inode in question.
-        let may_pass = || kind == Kind::Directory && allows(SEARCH);
-        if header.uid == 0 || may_pass() {
+    /// Call before `GETATTR` is answered with `found`.
+    pub(super) fn apply_access(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
+        let (wanted, began) = (Access::of(found), Instant::now());
+        let is_in_doubt = || self.known_access(node, header.pid).is_some_and(|known| known != Some(wanted));
+        if !is_in_doubt() || self.client.is_immutable(found.inode) {
             return Ok(());
         }
-        match self.inspections.run(header, move || caller::system_call(header.pid)) {
-            Some(SystemCall::PermissionCheck { needed, .. }) if !allows(needed) => Err(Errno::ACCESS),
-            _ => Ok(()),
-        }
-    }
-
-    /// Only the attributes under `user.` go by the mode. On a sticky directory only the owner may change them, which the
-    /// kernel checks before it fetches the owner.
-    fn check_xattr(&self, node: u64, header: InHeader, arguments: &mut Arguments) -> Result<()> {
-        if header.opcode != opcode::REMOVEXATTR {
-            arguments.take::<u64>()?;
-        }
-        if !arguments.name()?.starts_with(b"user.") {
+        // The mount's own calls pass every check, and a correction may be waiting for this one.
+        if caller::is_own_thread(header.pid) {
+            self.nodes.access(node, |kernel| kernel.note_reply(wanted));
             return Ok(());
         }
-        if header.opcode == opcode::GETXATTR {
-            return self.check_mode(node, header, READ);
+        while began.elapsed() < MAX_CORRECTION_TIME {
+            self.check_forced_reply(node, header, began.elapsed() > ATTEMPT_TIME);
+            if !is_in_doubt() {
+                return Ok(());
+            }
+            if self.nodes.access(node, KernelAccess::begin_correction) == Some(true) {
+                let applied = self.correct_access(node);
+                self.nodes.access(node, |kernel| kernel.end_correction(applied.ok().flatten()));
+                if applied?.is_some() {
+                    return Ok(());
+                }
+            }
+            std::thread::sleep(ATTEMPT_INTERVAL);
         }
-        if let Some((Ownership { kind: Kind::Directory, uid, gid, permissions }, _)) =
-            self.if_changed(node)?
-            && permissions & STICKY != 0
-            && header.uid != uid
-            && !caller::rights(header, Owners { uid, gid })
-                .is_some_and(|rights| rights.capabilities.contains(CapabilitySet::FOWNER))
-        {
-            return Err(Errno::PERM);
-        }
-        self.check_mode(node, header, WRITE)
+        tracing::warn!("a call fails with ESTALE, as the kernel did not take the mode of {:?}", found.inode);
+        Err(Errno::STALE)
     }
 
-    /// Whether the caller is known to be allowed to write the file, or owns it and so could allow herself.
-    pub(super) fn may_write(&self, node: u64, header: InHeader) -> bool {
-        let allows = |present: Ownership| {
-            header.uid == present.uid || check_rights(header, present, WRITE) == Some(true)
+    /// Call before `LOOKUP` is answered with `found`. For `chmod` and `chown` the kernel checks the owner with no `GETATTR`.
+    pub(super) fn apply_owners(&self, node: u64, header: InHeader, found: &Attributes) {
+        let wanted = Access::of(found);
+        if let Some(known) = self.known_access(node, header.pid).flatten().filter(|&known| known != wanted) {
+            self.device.drop_attributes(node);
+            if known.owners != wanted.owners {
+                // A failed lookup would unmount what is mounted on the name. The mount checks the owner itself instead.
+                let _ = self.apply_access(node, header, found);
+            }
+        }
+        self.nodes.access(node, |kernel| kernel.note_reply(wanted));
+    }
+
+    /// For a request from `thread`. `None` for a node in a snapshot.
+    fn known_access(&self, node: u64, thread: u32) -> Option<Option<Access>> {
+        self.nodes.access(node, |kernel| {
+            kernel.note_progress(thread);
+            kernel.known()
+        })
+    }
+
+    /// Takes note if the caller of the last forced reply has run since.
+    fn check_forced_reply(&self, node: u64, header: InHeader, may_wait: bool) {
+        let forcing = || self.nodes.access(node, |kernel| kernel.forcing_thread()).flatten();
+        let Some((thread, is_answered)) = forcing() else { return };
+        let wait = move || {
+            caller::await_progress(thread);
+            Some(())
         };
-        header.uid == 0 || self.client.ownership(self.nodes.inode(node)).is_ok_and(allows)
-    }
-
-    /// If another host has changed the owners or the mode: the present ones, and when the mount saw the change.
-    fn if_changed(&self, node: u64) -> Result<Option<(Ownership, Instant)>> {
-        let Some(changed_at) = self.nodes.access_changed_at(node) else { return Ok(None) };
-        match self.client.ownership(self.nodes.inode(node)).errno() {
-            Err(Errno::NOENT | Errno::STALE) => Ok(None),
-            present => Ok(Some((present?, changed_at))),
+        let has_run = || {
+            !caller::is_runnable(thread) || may_wait && self.inspections.run_for(header.uid, wait).is_some()
+        };
+        if is_answered && has_run() && forcing() == Some((thread, true)) {
+            self.nodes.access(node, |kernel| kernel.note_progress(thread));
         }
     }
 
-    fn check_mode(&self, node: u64, header: InHeader, needed: u16) -> Result<()> {
-        match self.if_changed(node)? {
-            Some(changed) if !is_allowed(header, changed, needed) => Err(Errno::ACCESS),
-            _ => Ok(()),
+    /// Returns what the kernel now has, if that is current. The caller of the request may hold the inode lock, so the first
+    /// attempt does without it. That fails beside writes, and a late forced reply could undo it.
+    fn correct_access(&self, node: u64) -> Result<Option<Access>> {
+        let fetch = || self.client.getattr(self.nodes.inode(node)).errno();
+        if self.nodes.access(node, |kernel| kernel.forcing_thread()) == Some(None) {
+            let settle = self.settles.begin(node, Means::Stat)?;
+            if settle.await_request(MAX_CORRECTION_TIME)? {
+                let mut found = fetch()?;
+                if found.kind == Kind::File {
+                    let Some(status) = remembered_status(node) else { return Ok(None) };
+                    found.size = status.stx_size;
+                }
+                settle.apply(attr_reply(found))?;
+                let kept = remembered_status(node)
+                    .map(|it| Access::new(Owners { uid: it.stx_uid, gid: it.stx_gid }, it.stx_mode));
+                if kept == Some(Access::of(&found)) {
+                    return Ok(kept);
+                }
+            }
         }
+        Ok(self.settle(node, ATTEMPT_TIME, fetch)?.as_ref().map(Access::of))
     }
-}
-
-fn is_allowed(header: InHeader, (present, changed_at): (Ownership, Instant), needed: u16) -> bool {
-    let is_in_race = changed_at.elapsed() <= MAX_RACE_TIME;
-    let may_be_allowed = || {
-        let shifts: &[u16] = if header.uid == present.uid { &[6] } else { &[3, 0] };
-        shifts.iter().any(|shift| present.permissions >> shift & needed == needed)
-    };
-    check_rights(header, present, needed).unwrap_or_else(|| !is_in_race || may_be_allowed())
-}
-
-/// `None` if that depends on groups or capabilities of the caller's that cannot be seen.
-fn check_rights(header: InHeader, present: Ownership, needed: u16) -> Option<bool> {
-    let allows = |shift: u16| present.permissions >> shift & needed == needed;
-    let Ownership { uid, gid, .. } = present;
-    let (as_member, as_stranger) =
-        if header.uid == uid { (allows(6), allows(6)) } else { (allows(3), allows(0)) };
-    if as_member && (as_stranger || header.gid == gid) {
-        return Some(true);
-    }
-    let Rights { groups, capabilities } = caller::rights(header, Owners { uid, gid })?;
-    Some(
-        (if groups.contains(&gid) { as_member } else { as_stranger })
-            || capabilities.contains(CapabilitySet::DAC_OVERRIDE)
-            || (needed & WRITE == 0 && capabilities.contains(CapabilitySet::DAC_READ_SEARCH)),
-    )
 }

@@ -8,10 +8,6 @@ pub const MINOR: u32 = 39;
 pub const MIN_MINOR: u32 = 23;
 /// Linux 5.2, in which `Device::reclaim` works.
 pub const RECLAIM_MINOR: u32 = 31;
-/// The first that knows [`EXPIRE_ONLY`].
-pub const EXPIRE_ONLY_MINOR: u32 = 38;
-/// Has the kernel look a name up again, without dropping it.
-pub const EXPIRE_ONLY: u32 = 1;
 /// Set in a request's number, it names the `INTERRUPT` for that request.
 pub const INTERRUPT_BIT: u64 = 1;
 
@@ -101,7 +97,6 @@ pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 pub const NOTIFY_INVAL_INODE: i32 = 2;
-pub const NOTIFY_INVAL_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
 pub const NOTIFY_RETRIEVE: i32 = 5;
 pub const NOTIFY_RESEND: i32 = 7;
@@ -129,7 +124,6 @@ structures! {
     InterruptIn = 8 { unique: u64 }
     BatchForgetIn = 8 { _count: u32, _pad: u32 }
     ForgetOne = 16 { node: u64, lookups: u64 }
-    InvalEntryOut = 16 { parent: u64, name_length: u32, flags: u32 }
     InvalInodeOut = 24 { node: u64, offset: i64, length: i64 }
     StoreOut = 24 { node: u64, offset: u64, size: u32, _pad: u32 }
     RetrieveOut = 32 { unique: u64, node: u64, offset: u64, size: u32, _pad: u32 }

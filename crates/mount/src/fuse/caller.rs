@@ -87,6 +87,11 @@ pub fn is_in_other_namespace(thread: u32) -> bool {
     thread == 0
 }
 
+/// Whether the thread belongs to this process.
+pub fn is_own_thread(thread: u32) -> bool {
+    std::fs::exists(format!("/proc/self/task/{thread}")).unwrap_or(false)
+}
+
 /// Whether the thread has exited.
 pub fn is_gone(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))

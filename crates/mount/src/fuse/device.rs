@@ -13,9 +13,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::abi::capability::*;
-use super::abi::{
-    self, InitIn, InitOut, InvalEntryOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode,
-};
+use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode};
 use super::drops::Drops;
 use super::slots::Slot;
 use super::{Request, reply_memory};
@@ -267,18 +265,6 @@ impl Device {
     pub fn watch_drops(&self, node: u64) -> impl Fn() -> bool {
         let watch = self.drops.watch(node);
         move || watch.has_dropped()
-    }
-
-    /// Waits until the kernel's lock on the directory `parent` has been free, and returns whether that is certain. The
-    /// kernel takes the lock to expire `name`, which changes nothing, since names expire at once anyway.
-    pub fn await_directory_lock(&self, parent: u64, name: &[u8]) -> bool {
-        // An older kernel would drop the name, but takes the lock even for a name that it lacks. Some newer ones do not.
-        let can_expire = self.negotiated.minor >= abi::EXPIRE_ONLY_MINOR;
-        let (name, flags) = if can_expire { (name, abi::EXPIRE_ONLY) } else { (&b"/"[..], 0) };
-        let entry = InvalEntryOut { parent, name_length: name.len() as u32, flags };
-        let outcome =
-            self.notify(|| self.send_parts(0, abi::NOTIFY_INVAL_ENTRY, &[entry.as_bytes(), name, &[0]]));
-        outcome == if can_expire { Ok(()) } else { Err(Errno::NOENT) }
     }
 
     /// Makes the kernel's cached size of a file at least `size`. Only `FUSE_NOTIFY_STORE` does so whatever else is in

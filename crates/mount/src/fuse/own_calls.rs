@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 use rustix::io::{Errno, Result};
 use rustix::process::{chdir, fchdir};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
@@ -29,9 +29,14 @@ pub fn open_node(node: u64) -> Result<OwnedFd> {
 
 /// The size that the kernel remembers for a node at this moment.
 pub fn remembered_size(node: u64) -> Option<u64> {
+    remembered_status(node).map(|status| status.stx_size)
+}
+
+/// As [`remembered_size`], for all attributes.
+pub fn remembered_status(node: u64) -> Option<Statx> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let look = move || statx(open_node(node)?, "", flags, StatxFlags::SIZE);
-    with_deadline(look)?.ok().map(|status| status.stx_size)
+    let look = move || statx(open_node(node)?, "", flags, StatxFlags::BASIC_STATS);
+    with_deadline(look)?.ok()
 }
 
 /// Gives this thread a table of descriptors of its own. It must use only `kept`, and those that it opens from here on.

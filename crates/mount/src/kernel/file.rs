@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use catena_client::Attributes;
 use serde::{Deserialize, Serialize};
 
-use super::access::Access;
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::Sizes;
@@ -82,10 +81,8 @@ pub struct KernelFile {
     /// The size was raised while a forced update was in progress, whose reply may lower it again.
     #[serde(skip)]
     pub is_update_overtaken: bool,
-    pub access: Access,
-    /// Counts the replies whose owners or mode differed from those before.
-    #[serde(skip)]
-    pub access_changes: u64,
+    /// Unused. The previous release keeps the owners, the mode and its doubt about them here.
+    access: (u32, u32, u16, u8),
     #[serde(skip)]
     pub written_at: Option<Instant>,
     pub has_pages: bool,
@@ -118,7 +115,8 @@ pub struct LastPart {
 
 impl KernelFile {
     pub fn new(attributes: &Attributes) -> Self {
-        let (min_size, access) = (attributes.size, Access::certain(attributes));
+        let (min_size, access) =
+            (attributes.size, (attributes.uid, attributes.gid, attributes.permissions & 0o777, 0));
         Self { min_size, sizes: Sizes::only(min_size), access, ..Self::default() }
     }
 
@@ -137,22 +135,6 @@ impl KernelFile {
         self.forcing_thread.is_some_and(caller::is_in_other_namespace)
             && self.latest_write < self.forcing_request
             && self.forced_at.is_some_and(|at| at.elapsed() < MAX_WAKE_UP_DELAY)
-    }
-
-    /// Records any change of owner or mode. Attributes that raced with a forced update are skipped, because the race
-    /// alone may explain a difference.
-    pub fn check_access(&mut self, attributes: &Attributes, fetched_after: Instant) {
-        let raced = self.is_being_forced() || self.forced_at >= Some(fetched_after);
-        if !raced {
-            self.access_changes += u64::from(!self.access.is_latest(attributes));
-            self.access.record_unlocked_reply(attributes);
-        }
-    }
-
-    /// Whether the kernel will check `user` against the latest permissions, if a lookup returns this node.
-    pub fn is_safe_for(&self, user: u32) -> bool {
-        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKE_UP_DELAY);
-        self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
     }
 
     /// Records the size in a reply for which the kernel holds no inode lock.
@@ -217,7 +199,6 @@ impl KernelFile {
             min_size: self.min_size.min(other.min_size),
             latest: self.latest.min(other.latest),
             sizes: self.sizes.merged(MAX_SAVED_RANGES).or(&other.sizes.merged(MAX_SAVED_RANGES)),
-            access: self.access.or(other.access),
             ..other.clone()
         }
     }

@@ -3,13 +3,14 @@
 //! The kernel acts on sizes, permissions, names and pages that another host may have changed. These modules track
 //! what it may believe, so that the adapter can correct or refuse a request that rests on something stale.
 
-mod access;
+pub(crate) mod access;
 pub(crate) mod approvals;
 pub(crate) mod baselines;
 pub(crate) mod file;
 pub(crate) mod files;
 pub(crate) mod kept_pages;
 pub(crate) mod lease_waits;
+pub(crate) mod lookup_runs;
 pub(crate) mod nodes;
 mod page_reads;
 pub(crate) mod pinned_pages;

@@ -1,39 +1,26 @@
-//! *FUSE nodes*: the IDs under which the kernel knows inodes. An inode can have several, which all report its `st_ino`.
+//! *FUSE nodes*: the IDs under which the kernel knows inodes.
 //!
-//! For a `rename` the kernel locks both directories and looks up both names. If they lead to one node, it reports
-//! success without telling the mount, as POSIX wants for hard links. If another host makes the same move between the
-//! two lookups, both hosts would believe that their rename had succeeded. So each node records the names for which it
-//! was returned, each as a [`Dentry`], and:
+//! The kernel keeps a file's pages, size and lock, a FIFO's pipe and a socket's listener with the node. So every name of
+//! such an inode gets the same node, whose ID is the inode's number. Only a rename that
+//! [has lost to another host](super::lookup_runs) is given a [stand-in](Nodes::stand_in). The previous release made
+//! further nodes, or *aliases*, and those that this process inherits last until the kernel forgets them.
 //!
-//! - A lookup returns a node that has other dentries only if all of them lead to the inode at one moment during that
-//!   lookup. Hard links therefore share a node, and its pages. Otherwise the lookup returns a new node, so that the
-//!   kernel sends the rename and meta decides.
-//! - A node that fails this check is *detached* from its dentries. A rename that looked up one of them may still be
-//!   running, so no lookup gives the node a new dentry. Open files go on using it. See [`Nodes::transfer_dentry`].
-//! - This host's own renames and removals edit the dentries directly. The kernel holds the directories' locks for them,
-//!   so no other rename is between its lookups there.
-//!
-//! A directory's node never has two dentries. The kernel allows a directory one parent, and fails a `rename` with
+//! A directory can have aliases too. The kernel allows a directory one parent, and fails a `rename` with
 //! `ESTALE` if it finds the node under another. Within one parent the node follows another host's rename, so that
 //! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`]. It follows a
-//! move to another parent where it can: see [`Nodes::follow_move`].
-//!
-//! The kernel keeps a FIFO's pipe and a socket's listener with the node, so those [keep theirs](Nodes::select_pipe_node).
-//!
-//! `files` also asks for a new node when another host changes a file's owner or mode.
+//! move to another parent where it can: see [`Nodes::follow_move`]. Otherwise it is *detached* from its name.
 //!
 //! Every change to a node is [saved](super::records) at once, before the reply that tells the kernel of it.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
 
-use catena_client::{Attributes, InodeId, Owners};
+use catena_client::{Attributes, InodeId};
 use catena_types::Era;
-use catena_types::xxh3::xxh3_64_with_seed;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::access::SentAccess;
+use super::access::{Access, KernelAccess};
 use super::records::{NODE, Records, Saved};
 use super::renamers::Renamers;
 
@@ -42,8 +29,8 @@ pub const ROOT_NODE: u64 = 1;
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
-/// Each lookup checks all of a node's dentries. Further hard links get another node.
-const MAX_DENTRIES: usize = 16;
+/// Nor has any alias both of these.
+const STAND_IN_BITS: u64 = ALIAS_BIT | 1 << 46;
 /// A directory that is moved to a deeper place gets a new node.
 pub const MAX_MOVE_DEPTH: usize = 2048;
 /// How long a thread that may have failed to move a directory is expected to repeat its call.
@@ -58,12 +45,8 @@ pub struct Dentry {
     pub name: Box<[u8]>,
 }
 
-/// The lookups that have returned a FIFO or a socket, since no rename of it was last known to be running.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct PipeLookups {
-    pub dentries: Vec<Dentry>,
-    /// The table's clock at the last of them.
-    latest: u64,
+pub fn is_stand_in(node: u64) -> bool {
+    node & STAND_IN_BITS == STAND_IN_BITS
 }
 
 /// Every node that the kernel has not forgotten, but for the root and the views in snapshots.
@@ -79,9 +62,9 @@ struct Table {
     known: HashMap<InodeId, Vec<Node>>,
     /// The nodes whose ID is not their inode's number.
     aliases: HashMap<u64, InodeId>,
-    /// Advances whenever a node is made or detached, and at each lookup of a FIFO or a socket.
+    /// Advances whenever a node is made or detached.
     clock: u64,
-    sent_for_root: SentAccess,
+    access_of_root: KernelAccess,
     /// The threads whose lookup should have made the kernel move a directory, each with that node and the time.
     movers: HashMap<u32, (u64, Instant)>,
 }
@@ -91,8 +74,9 @@ struct Node {
     node: u64,
     inode: InodeId,
     lookups: u64,
+    /// The latest name. Only the previous release keeps several.
     dentries: Vec<Dentry>,
-    /// When it was made, unless a lookup has given it a second dentry since.
+    /// When it was made, unless a lookup has given it another name since.
     made_at: Option<u64>,
     /// When it was last detached from its dentries.
     detached_at: Option<u64>,
@@ -107,28 +91,13 @@ struct Node {
     /// For a directory: its `ctime` when it was last found to be under `parent_node`.
     #[serde(skip)]
     place_checked_at: Option<SystemTime>,
-    /// For a FIFO or a socket: the lookups behind `renamers`, if they are all known.
-    #[serde(skip)]
-    pipe_lookups: Option<Box<PipeLookups>>,
     /// This process has returned the node in a reply. Otherwise the node is *inherited*.
     #[serde(skip)]
     was_returned: bool,
     #[serde(skip)]
-    owners: CachedOwners,
-    #[serde(skip)]
-    sent_access: SentAccess,
+    access: KernelAccess,
     #[serde(skip)]
     saved: Saved,
-}
-
-/// The owners that the kernel has for a node.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum CachedOwners {
-    NoneYet,
-    Certain(Owners),
-    /// Replies have differed, and the kernel may have ignored some. Or an earlier process sent them.
-    #[default]
-    Uncertain,
 }
 
 impl Node {
@@ -145,30 +114,8 @@ impl Node {
         self.node
     }
 
-    /// Call before the lookup is added to `renamers`.
-    fn note_pipe_lookup(&mut self, dentry: &Dentry, clock: u64) {
-        if self.renamers.is_empty() {
-            self.pipe_lookups = Some(Box::default());
-        }
-        self.pipe_lookups.take_if(|lookups| lookups.dentries.len() > MAX_DENTRIES);
-        if let Some(lookups) = &mut self.pipe_lookups {
-            lookups.dentries.extend((!lookups.dentries.contains(dentry)).then(|| dentry.clone()));
-            lookups.latest = clock;
-        }
-    }
-
     fn is_only_at(&self, dentry: &Dentry) -> bool {
         self.dentries == std::slice::from_ref(dentry)
-    }
-
-    fn has_room_for(&self, dentry: &Dentry) -> bool {
-        self.dentries.len() < MAX_DENTRIES || self.dentries.contains(dentry)
-    }
-
-    fn may_be_returned_for(&self, dentry: &Dentry, verified: &[u64]) -> bool {
-        let may_have_dentry =
-            self.dentries.contains(dentry) || (self.detached_at.is_none() && self.has_room_for(dentry));
-        self.is_only_at(dentry) || (may_have_dentry && verified.contains(&self.node))
     }
 }
 
@@ -181,15 +128,9 @@ impl Table {
         self.nodes(inode).find(|known| known.node == node)
     }
 
-    fn sent_access(&mut self, inode: InodeId, node: u64) -> Option<&mut SentAccess> {
-        match node {
-            ROOT_NODE => Some(&mut self.sent_for_root),
-            _ => self.node(inode, node).map(|known| &mut known.sent_access),
-        }
-    }
-
     /// Makes a node, whose first lookup has yet to be counted.
-    fn add(&mut self, inode: InodeId, dentry: &Dentry) -> &mut Node {
+    fn add(&mut self, found: &Attributes, dentry: &Dentry) -> &mut Node {
+        let inode = found.inode;
         self.clock += 1;
         let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
         let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
@@ -204,10 +145,8 @@ impl Table {
             parent_node: Some(dentry.parent_node),
             is_moving: false,
             place_checked_at: None,
-            pipe_lookups: None,
             was_returned: false,
-            owners: CachedOwners::NoneYet,
-            sent_access: SentAccess::default(),
+            access: KernelAccess::first(Access::of(found)),
             saved: Saved::default(),
         }])
     }
@@ -331,101 +270,45 @@ impl Nodes {
         self.table.lock().nodes(inode).map(|known| known.node).collect()
     }
 
-    /// Returns the nodes whose other dentries are hard links of `dentry`, and detaches the nodes that fail that check.
-    /// `are_links` says whether some dentries all lead to the inode at one moment, and may wait for meta.
-    pub fn verify(&self, inode: InodeId, dentry: &Dentry, are_links: impl Fn(&[Dentry]) -> bool) -> Vec<u64> {
-        let dentries_to_check = |known: &mut Node| {
-            let others = known.dentries.iter().filter(|&other| other != dentry);
-            (!known.is_only_at(dentry) && known.has_room_for(dentry))
-                .then(|| (known.node, Vec::from_iter(others.chain([dentry]).cloned())))
-        };
-        let checks = Vec::from_iter(self.table.lock().nodes(inode).filter_map(dentries_to_check));
-        let mut verified = Vec::new();
-        for (node, dentries) in checks {
-            if dentries.len() == 1 || are_links(&dentries) {
-                verified.push(node);
-            } else {
-                self.table.lock().detach_dentries(inode, node, &self.records);
-            }
-        }
-        verified
-    }
-
-    /// Counts a lookup that found `inode` at `dentry`, and chooses the node for its reply: the oldest that may have
-    /// that name and that `is_safe_for` accepts, or else a new one. `verified` comes from [`Self::verify`], during the
-    /// same lookup.
-    pub fn select_node(
-        &self,
-        inode: InodeId,
-        dentry: &Dentry,
-        verified: &[u64],
-        is_safe_for: impl Fn(u64) -> bool,
-    ) -> u64 {
+    /// Counts a reply that shows `found`, which is no directory, at `dentry`. Returns the node for it.
+    pub fn select_node(&self, found: &Attributes, dentry: &Dentry) -> u64 {
         let table = &mut *self.table.lock();
-        let fit = table
-            .nodes(inode)
-            .find(|known| known.may_be_returned_for(dentry, verified) && is_safe_for(known.node));
-        let Some(known) = fit else { return table.add(inode, dentry).count_lookup(&self.records) };
-        if !known.dentries.contains(dentry) {
-            known.dentries.push(dentry.clone());
-            known.made_at = None;
+        let known = match table.nodes(found.inode).max_by_key(|known| known.dentries.contains(dentry)) {
+            Some(known) => known,
+            None => table.add(found, dentry),
+        };
+        if !known.is_only_at(dentry) {
+            (known.dentries, known.made_at) = (vec![dentry.clone()], None);
         }
         known.count_lookup(&self.records)
     }
 
-    /// As [`Self::select_node`], for a FIFO or a socket. Returns the oldest node even if it is detached, unless the lookup
-    /// may be the second of a rename by `thread`.
-    pub fn select_pipe_node(
-        &self,
-        inode: InodeId,
-        dentry: &Dentry,
-        verified: &[u64],
-        thread: Option<u32>,
-    ) -> u64 {
-        let place = xxh3_64_with_seed(&dentry.name, dentry.parent_node).to_le_bytes();
-        let may_be_moving =
-            |known: &Node| thread.is_some_and(|it| known.renamers.may_be_moving_to(it, &place));
-        let table = &mut *self.table.lock();
+    /// An ID that no node has, for a lookup in a rename. The kernel then sends the rename, and meta decides. Nothing else
+    /// comes to use the stand-in, because the kernel looks a name up again each time.
+    pub fn stand_in(&self) -> u64 {
+        let mut table = self.table.lock();
         table.clock += 1;
-        let now = table.clock;
-        let fit = table.nodes(inode).enumerate().position(|(age, known)| {
-            known.may_be_returned_for(dentry, verified)
-                || (age == 0 && known.detached_at.is_some() && !may_be_moving(known))
-        });
-        let known = match fit {
-            Some(age) => table.nodes(inode).nth(age).expect("it was just found"),
-            None => table.add(inode, dentry),
-        };
-        if known.detached_at.is_none() && !known.dentries.contains(dentry) {
-            known.dentries.push(dentry.clone());
-        }
-        if thread.is_some() {
-            known.note_pipe_lookup(dentry, now);
-        }
-        match thread {
-            // A hard link. The thread cannot be listed under two names.
-            Some(_) if may_be_moving(known) => known.renamers = Renamers::any(),
-            Some(thread) => known.renamers.note_lookup(thread, &place),
-            None => {}
-        }
-        known.count_lookup(&self.records)
+        STAND_IN_BITS | table.clock
     }
 
-    /// The lookups of a FIFO or a socket, if any of them may be a rename's.
-    pub fn pipe_lookups(&self, node: u64) -> Option<PipeLookups> {
-        let (inode, table) = (self.inode(node), &mut *self.table.lock());
-        let known = table.node(inode, node)?;
-        known.pipe_lookups.as_deref().filter(|_| !known.renamers.is_empty()).cloned()
+    /// Whether any process may have returned the inode's node for another name than `dentry`.
+    pub fn has_had_other_name(&self, inode: InodeId, dentry: &Dentry) -> bool {
+        self.table.lock().nodes(inode).any(|known| known.made_at.is_none() || !known.is_only_at(dentry))
     }
 
-    /// No rename that made one of `lookups` is still running.
-    pub fn rule_out_renames(&self, node: u64, lookups: &PipeLookups) {
+    /// Reads or changes what is known of a node's owners and mode. `None` if the node is not recorded.
+    pub fn access<T>(&self, node: u64, visit: impl FnOnce(&mut KernelAccess) -> T) -> Option<T> {
         let (inode, table) = (self.inode(node), &mut *self.table.lock());
-        if let Some(known) = table.node(inode, node).filter(|it| it.pipe_lookups.as_deref() == Some(lookups))
-        {
-            known.renamers = Renamers::default();
-            known.save(&self.records);
-        }
+        Some(visit(if node == ROOT_NODE {
+            &mut table.access_of_root
+        } else {
+            &mut table.node(inode, node)?.access
+        }))
+    }
+
+    /// Call before `attributes` are sent in a reply that the kernel always applies.
+    pub fn replace_owners(&self, node: u64, attributes: &Attributes) {
+        self.access(node, |kernel| kernel.note_forced_reply(Access::of(attributes)));
     }
 
     /// Call before [`Self::select_directory_node`] for a lookup. If another host has moved the directory here from another
@@ -456,11 +339,6 @@ impl Nodes {
         } else if known.is_moving {
             table.detach_dentries(inode, node, &self.records);
         }
-    }
-
-    /// If so, the kernel may be repeating the thread's call already, and would give the application the next `ESTALE`.
-    pub fn may_have_failed_move(&self, thread: u32) -> bool {
-        self.table.lock().movers.get(&thread).is_some_and(|(_, since)| since.elapsed() < MOVE_RETRY_TIMEOUT)
     }
 
     /// The node under which the kernel has the directory `node`.
@@ -518,73 +396,26 @@ impl Nodes {
     /// As [`Self::select_node`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a
     /// rename come from one thread, so it is enough that a thread which may be renaming the node never finds it under a
     /// second name.
-    pub fn select_directory_node(&self, inode: InodeId, dentry: &Dentry, thread: Option<u32>) -> u64 {
-        let table = &mut *self.table.lock();
+    pub fn select_directory_node(&self, found: &Attributes, dentry: &Dentry, thread: Option<u32>) -> u64 {
+        let (inode, table) = (found.inode, &mut *self.table.lock());
         let known = match table.directory_for(inode, dentry) {
             Some(known)
                 if thread.is_some_and(|thread| known.renamers.may_be_moving_to(thread, &dentry.name)) =>
             {
                 let refused = known.node;
                 table.detach_dentries(inode, refused, &self.records);
-                table.add(inode, dentry)
+                table.add(found, dentry)
             }
             Some(known) => {
                 known.dentries[0].clone_from(dentry);
                 known
             }
-            None => table.add(inode, dentry),
+            None => table.add(found, dentry),
         };
         if let Some(thread) = thread {
             known.renamers.note_lookup(thread, &dentry.name);
         }
         known.count_lookup(&self.records)
-    }
-
-    /// Call before `attributes` are sent in a reply that the kernel may ignore.
-    pub fn note_owners(&self, node: u64, attributes: &Attributes) {
-        let (sent, table) = (CachedOwners::Certain(attributes.owners()), &mut *self.table.lock());
-        table.sent_access(attributes.inode, node).into_iter().for_each(|sent| sent.note(attributes));
-        if let Some(Node { owners, .. }) = table.node(attributes.inode, node) {
-            *owners =
-                if [CachedOwners::NoneYet, sent].contains(owners) { sent } else { CachedOwners::Uncertain };
-        }
-    }
-
-    /// Call before `attributes` are sent in a reply that the kernel always applies.
-    pub fn replace_owners(&self, node: u64, attributes: &Attributes) {
-        let table = &mut *self.table.lock();
-        table.sent_access(attributes.inode, node).into_iter().for_each(|sent| sent.replace(attributes));
-        if let Some(known) = table.node(attributes.inode, node) {
-            known.owners = CachedOwners::Certain(attributes.owners());
-        }
-    }
-
-    /// When a reply for `node` last showed that another host had changed its owners or mode.
-    pub fn access_changed_at(&self, node: u64) -> Option<Instant> {
-        let inode = self.inode(node);
-        self.table.lock().sent_access(inode, node)?.changed_at
-    }
-
-    /// As [`Self::access_changed_at`], unless the kernel is known to have the new owners and mode.
-    pub fn unapplied_access_change(&self, node: u64) -> Option<Instant> {
-        let (inode, table) = (self.inode(node), &mut *self.table.lock());
-        table
-            .sent_access(inode, node)
-            .and_then(|sent| sent.changed_at.filter(|_| sent.applied < sent.changed_at))
-    }
-
-    pub fn note_access_applied(&self, node: u64, changed_at: Instant) {
-        let (inode, table) = (self.inode(node), &mut *self.table.lock());
-        table
-            .sent_access(inode, node)
-            .into_iter()
-            .for_each(|it| it.applied = it.applied.max(Some(changed_at)));
-    }
-
-    /// Whether the kernel is sure to have these owners for `node`.
-    pub fn has_owners(&self, node: u64, owners: Owners) -> bool {
-        let inode = self.inode(node);
-        self.table.lock().node(inode, node).is_some_and(|known| known.owners == CachedOwners::Certain(owners))
     }
 
     /// `thread` has asked for the attributes of `node`. Returns whether it is known to have looked the node up since it
@@ -602,37 +433,6 @@ impl Nodes {
             known.save(&self.records);
         }
         was_listed
-    }
-
-    /// Gives the dentry of `opened`, a node that the kernel is opening, to an older node for which `is_successor`
-    /// holds, and returns that one.
-    ///
-    /// The kernel attaches a new node to a name only under its directory's lock. So every rename to that name which
-    /// began before `opened` was made has finished its lookups, and cannot mistake a node that was detached earlier.
-    pub fn transfer_dentry(
-        &self,
-        inode: InodeId,
-        opened: u64,
-        is_successor: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
-        let table = &mut *self.table.lock();
-        let nodes = table.known.get_mut(&inode)?;
-        let position = nodes.iter().position(|known| known.node == opened)?;
-        let (older, [Node { dentries, made_at: made_at @ Some(_), .. }, ..]) = nodes.split_at_mut(position)
-        else {
-            return None;
-        };
-        let [dentry] = &dentries[..] else { return None };
-        let may_inherit = |known: &Node| {
-            known.detached_at < *made_at && !known.dentries.contains(dentry) && known.has_room_for(dentry)
-        };
-        let successor = older.iter_mut().find(|known| may_inherit(known) && is_successor(known.node))?;
-        successor.dentries.push(dentry.clone());
-        successor.made_at = None;
-        successor.save(&self.records);
-        let successor = successor.node;
-        table.detach_dentries(inode, opened, &self.records);
-        Some(successor)
     }
 
     /// This host has removed or replaced a name of `inode`.
@@ -667,6 +467,7 @@ impl Nodes {
         let inode = self.inode(node);
         self.table.lock().remove_if(inode, node, |known| {
             known.lookups = known.lookups.saturating_sub(lookups);
+            known.access.note_eviction();
             known.save(&self.records);
             known.lookups == 0
         })
@@ -682,6 +483,7 @@ impl Nodes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::kernel::tests::file;
 
     const FILE: InodeId = InodeId(7);
 
@@ -689,78 +491,26 @@ mod tests {
         Dentry { parent_node: 1, parent: InodeId(1), name: [name].into() }
     }
 
-    /// A lookup of `name`, while the file's names are the bytes of `links`.
-    fn look_up(nodes: &Nodes, name: u8, links: &[u8]) -> u64 {
-        let are_links = |dentries: &[Dentry]| dentries.iter().all(|dentry| links.contains(&dentry.name[0]));
-        nodes.select_node(FILE, &dentry(name), &nodes.verify(FILE, &dentry(name), are_links), |_| true)
-    }
-
     #[test]
-    fn only_a_move_that_the_kernel_did_not_make_gives_a_new_node() {
+    fn a_file_has_one_node_under_any_name_until_the_kernel_has_forgotten_every_lookup() {
         let nodes = Nodes::default();
-        assert_eq!(look_up(&nodes, b'a', b"a"), 7);
-        nodes.note_move(FILE, &dentry(b'a'), &dentry(b'b'));
-        assert_eq!(look_up(&nodes, b'b', b"b"), 7);
-        let alias = look_up(&nodes, b'c', b"c");
-        assert_ne!(alias, 7);
-        assert_eq!((look_up(&nodes, b'c', b"c"), nodes.inode(alias)), (alias, FILE));
-    }
-
-    #[test]
-    fn hard_links_share_a_node_until_another_host_moves_one_onto_the_other() {
-        let nodes = Nodes::default();
-        assert_eq!([b'a', b'b'].map(|name| look_up(&nodes, name, b"ab")), [7, 7]);
-        // The other host removes b, a rename here looks up a, and the other host moves a to b.
-        let source = look_up(&nodes, b'a', b"a");
-        assert_ne!(look_up(&nodes, b'b', b"b"), source);
-    }
-
-    #[test]
-    fn a_node_takes_over_a_name_only_from_one_that_was_made_after_its_last_loss() {
-        let nodes = Nodes::default();
-        look_up(&nodes, b'a', b"a");
-        let second = look_up(&nodes, b'b', b"bc");
-        assert_eq!(nodes.transfer_dentry(FILE, second, |_| true), Some(7));
-        assert_eq!(look_up(&nodes, b'b', b"bc"), 7);
-        let third = look_up(&nodes, b'c', b"bc");
-        assert_eq!(look_up(&nodes, b'c', b"c"), third);
-        assert_eq!(nodes.transfer_dentry(FILE, third, |node| node == 7), None);
+        assert_eq!(nodes.select_node(&file(0), &dentry(b'a')), 7);
+        assert_eq!([b'a', b'b'].map(|name| nodes.has_had_other_name(FILE, &dentry(name))), [false, true]);
+        assert!((1..100).all(|name| nodes.select_node(&file(0), &dentry(name)) == 7));
+        assert!(nodes.has_had_other_name(FILE, &dentry(99)));
+        assert!(nodes.forget(7, 99).is_none() && nodes.forget(7, 1).is_some() && nodes.is_empty());
     }
 
     #[test]
     fn a_directory_keeps_its_node_under_a_new_name_unless_the_thread_may_be_renaming_it() {
         let nodes = Nodes::default();
-        let look_up = |name, thread| nodes.select_directory_node(FILE, &dentry(name), Some(thread));
+        let look_up = |name, thread| nodes.select_directory_node(&file(0), &dentry(name), Some(thread));
         assert_eq!([look_up(b'a', 1), look_up(b'a', 2)], [7, 7]);
         nodes.note_getattr(FILE, 7, 1);
         assert_eq!(look_up(b'b', 1), 7);
-        let second = look_up(b'b', 2);
-        assert_ne!(second, 7);
-    }
-
-    #[test]
-    fn a_fifo_keeps_its_node_in_a_new_place_unless_the_thread_may_be_renaming_it() {
-        let nodes = Nodes::default();
-        let look_up = |name, thread| {
-            let verified = nodes.verify(FILE, &dentry(name), |_| false);
-            nodes.select_pipe_node(FILE, &dentry(name), &verified, Some(thread))
-        };
-        assert_eq!([look_up(b'a', 1), look_up(b'b', 2)], [7, 7]);
-        assert_ne!(look_up(b'b', 1), 7);
-        assert_ne!(look_up(b'a', 2), 7);
-        nodes.note_getattr(FILE, 7, 1);
-        assert_eq!(look_up(b'b', 1), 7);
-    }
-
-    #[test]
-    fn nothing_is_kept_once_the_kernel_has_forgotten_every_lookup() {
-        let nodes = Nodes::default();
-        let [first, alias, _] = [b'a', b'b', b'b'].map(|name| look_up(&nodes, name, &[name]));
-        nodes.forget(first, 1);
-        nodes.forget(alias, 1);
-        assert_eq!(nodes.inode(alias), FILE);
-        nodes.forget(alias, 1);
-        let table = nodes.table.lock();
-        assert!(table.known.is_empty() && table.aliases.is_empty());
+        let alias = look_up(b'b', 2);
+        assert!(alias != 7 && nodes.inode(alias) == FILE);
+        assert!(nodes.forget(7, 3).is_some() && nodes.forget(alias, 1).is_some());
+        assert!(nodes.is_empty() && nodes.table.lock().aliases.is_empty());
     }
 }

@@ -26,7 +26,6 @@ pub const FILE: Kind = Kind(23);
 pub const FAILED_WRITE: Kind = Kind(40);
 pub const PAGE_HASHES: Kind = Kind(24);
 pub const RECENT_PAGE_COPIES: Kind = Kind(39);
-pub const RETRY: Kind = Kind(25);
 pub const READ_AHEAD_SETTING: Kind = Kind(26);
 /// The remaining kinds are written only for a planned handover.
 pub const PAGE_COPIES: Kind = Kind(30);

@@ -1,4 +1,4 @@
-//! The threads that may be between the two lookups of a `rename` of one directory. FIFOs and sockets are treated alike.
+//! The threads that may be between the two lookups of a `rename` of one directory.
 //!
 //! Any lookup that finds the directory may be a rename's first. But nearly every other call goes on to send `GETATTR`
 //! for the directory, to check a permission or to report its attributes, and a rename does not do so before its second
@@ -21,11 +21,6 @@ struct Found {
 }
 
 impl Renamers {
-    /// Any thread may be renaming, from any name.
-    pub fn any() -> Self {
-        Self(vec![Found { name: Box::default(), threads: vec![None] }])
-    }
-
     /// Call only if [`Self::may_be_moving_to`] is false, so that a thread has one name at most.
     pub fn note_lookup(&mut self, thread: u32, name: &[u8]) {
         if self.names_found_by(thread).next().is_some() {
@@ -51,10 +46,6 @@ impl Renamers {
     /// Whether the thread's lookup of `name` may be the second of a rename.
     pub fn may_be_moving_to(&self, thread: u32, name: &[u8]) -> bool {
         self.names_found_by(thread).any(|found| found != name)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
     }
 
     fn names_found_by(&self, thread: u32) -> impl Iterator<Item = &[u8]> {

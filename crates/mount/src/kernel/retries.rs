@@ -1,60 +1,35 @@
-//! The threads whose `open` has been answered with `ESTALE`, so that the kernel starts it over.
+//! The threads whose `CREATE` has met another host's file, and has been answered with `ESTALE`.
 //!
-//! The kernel does that once, and gives a second `ESTALE` to the application. The repeated call may find another file
-//! under the name, so this is recorded for each thread and not for each file.
+//! The kernel then starts the `open` again, but only once. If the name were gone at the new lookup and back at the new
+//! `CREATE`, the application would get the error. So that lookup falls back on the file that the name led to earlier in
+//! the same call.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use catena_client::InodeId;
 use parking_lot::Mutex;
-use rustix::io::Errno;
 
-use super::records::{RETRY, Records, Saved};
+use super::nodes::Dentry;
 
-/// How long a repeated `open` is expected. It may also never come, if its lookup fails.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A call that is repeated later than this can fail with `ESTALE`, if it loses the same race again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The repeated opens that are expected. Each is [saved](super::records).
-pub struct Retries {
-    expected: Mutex<Vec<Retry>>,
-    records: Records,
-}
-
-struct Retry {
-    thread: u32,
-    /// The node that the repeated call will open, unless the name changes again.
-    expected_node: Option<u64>,
-    since: Instant,
-    _saved: Saved,
-}
+#[derive(Default)]
+pub struct Retries(Mutex<HashMap<u32, (Dentry, InodeId, Instant)>>);
 
 impl Retries {
-    pub fn restore(records: &Records) -> anyhow::Result<Self> {
-        let restore = |((thread, expected_node), _saved)| Retry {
-            thread,
-            expected_node,
-            since: Instant::now(),
-            _saved,
-        };
-        let expected = records.inherit(RETRY).map(|found| found.map(restore)).collect::<Result<_, _>>()?;
-        Ok(Self { expected: Mutex::new(expected), records: records.clone() })
+    pub fn expect(&self, thread: u32, dentry: Dentry, found: InodeId) {
+        let mut retries = self.0.lock();
+        retries.retain(|_, (.., since)| since.elapsed() < RETRY_TIMEOUT);
+        retries.insert(thread, (dentry, found, Instant::now()));
     }
 
-    /// Returns the error that makes the kernel repeat the thread's `open`.
-    pub fn request(&self, thread: u32, expected_node: Option<u64>) -> Errno {
-        let mut retries = self.expected.lock();
-        retries.retain(|retry| retry.thread != thread || retry.expected_node != expected_node);
-        let mut saved = Saved::default();
-        self.records.save(&mut saved, RETRY, &(thread, expected_node));
-        retries.push(Retry { thread, expected_node, since: Instant::now(), _saved: saved });
-        Errno::STALE
-    }
-
-    /// Whether the `open` that `thread` is making now may be a repeated one.
-    pub fn take(&self, thread: u32) -> bool {
-        let mut retries = self.expected.lock();
-        retries.retain(|retry| retry.since.elapsed() < RETRY_TIMEOUT);
-        let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
-        retries.retain(|retry| retry.thread != thread);
-        may_be_repeated
+    /// Call for each lookup. Returns what the thread's `CREATE` has found at `dentry`.
+    pub fn take(&self, thread: u32, dentry: &Dentry, ends_path: bool) -> Option<InodeId> {
+        let mut retries = self.0.lock();
+        let is_expected = retries.get(&thread)?.0 == *dentry;
+        let (_, found, since) = (is_expected || ends_path).then(|| retries.remove(&thread))??;
+        (is_expected && since.elapsed() < RETRY_TIMEOUT).then_some(found)
     }
 }

@@ -16,7 +16,6 @@ use crate::fuse::Device;
 use crate::fuse::abi::InHeader;
 
 const FILE: InodeId = InodeId(7);
-const USER: u32 = 1000;
 
 /// The state of one serving process.
 struct Process {
@@ -55,8 +54,7 @@ impl Process {
     /// A lookup in the root. Another host has removed any other name of the file.
     fn look_up(&self, name: &str, attributes: &Attributes) -> u64 {
         let dentry = self.nodes.dentry(1, name.as_bytes());
-        let verified = self.nodes.verify(attributes.inode, &dentry, |_| false);
-        self.files.select_node(attributes, Instant::now(), USER, &dentry, &verified)
+        self.files.select_node(attributes, Instant::now(), &dentry)
     }
 
     fn saved(&self, kind: catena_recovery::Kind) -> Vec<Vec<u8>> {
@@ -67,7 +65,7 @@ impl Process {
     }
 }
 
-fn file(size: u64) -> Attributes {
+pub(super) fn file(size: u64) -> Attributes {
     Attributes {
         inode: FILE,
         kind: Kind::File,
@@ -88,22 +86,25 @@ fn file(size: u64) -> Attributes {
 fn a_crash_between_the_lookups_of_a_rename_does_not_hide_another_hosts_move() {
     let first = Process::first();
     let find_directory = |process: &Process, name: &[u8], thread| {
-        process.nodes.select_directory_node(InodeId(8), &process.nodes.dentry(1, name), Some(thread))
+        process.nodes.select_directory_node(
+            &Attributes { inode: InodeId(8), ..file(0) },
+            &process.nodes.dentry(1, name),
+            Some(thread),
+        )
     };
     let (source, directory) = (first.look_up("a", &file(0)), find_directory(&first, b"c", 1));
     let second = first.crash();
-    let target = second.look_up("b", &file(0));
-    assert_ne!(target, source);
+    assert!(second.nodes.has_had_other_name(FILE, &second.nodes.dentry(1, b"b")));
     assert_eq!(find_directory(&second, b"d", 2), directory);
     assert_ne!(find_directory(&second, b"d", 1), directory);
 
+    assert_eq!(second.look_up("b", &file(0)), source);
     let third = second.crash();
-    assert_eq!((third.look_up("b", &file(0)), third.nodes.inode(target)), (target, FILE));
-    assert!(![source, target].contains(&third.look_up("e", &file(0))));
+    assert!(third.nodes.has_had_other_name(FILE, &third.nodes.dentry(1, b"b")));
 }
 
 #[test]
-fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible() {
+fn a_call_that_was_not_answered_leaves_the_size_before_it_possible() {
     let first = Process::first();
     let node = first.look_up("a", &file(10));
     first.files.resize(node, || first.files.note_write(node, 1, 10..20, false));
@@ -118,11 +119,10 @@ fn a_call_that_was_not_answered_leaves_the_size_and_the_mode_before_it_possible(
 
     let third = second.files.resize(node, || {
         let changed = Attributes { permissions: 0o600, ..file(5) };
-        second.files.note_forced_update(node, 2, &changed, false);
+        second.files.note_forced_update(node, 2, &changed);
         second.crash()
     });
     assert_eq!(possible(&third), [true, false, true, true]);
-    assert_ne!(third.look_up("a", &Attributes { permissions: 0o600, ..file(5) }), node);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn an_asynchronous_write_that_a_fall_in_size_overtook_rules_out_no_size() {
         let process = Process::first();
         let (files, node) = (&process.files, process.look_up("a", &file(1000)));
         if is_by_truncate {
-            files.note_forced_update(node, 3, &file(100), true);
+            files.note_forced_update(node, 3, &file(100));
         } else {
             process.look_up("a", &file(100));
         }
@@ -249,7 +249,11 @@ fn records_keep_their_layout() {
     let process = Process::first();
     process.look_up("a", &file(10));
     process.look_up("a", &file(20));
-    process.nodes.select_directory_node(InodeId(8), &process.nodes.dentry(1, b"d"), Some(9));
+    process.nodes.select_directory_node(
+        &Attributes { inode: InodeId(8), ..file(0) },
+        &process.nodes.dentry(1, b"d"),
+        Some(9),
+    );
     assert_eq!(
         process.saved(records::NODE),
         [
@@ -297,7 +301,7 @@ fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
     let (files, node, hidden) = (&process.files, process.look_up("a", &file(50)), 0);
     files
         .force_update(node, InHeader { pid: hidden, ..InHeader::default() }, || {
-            files.note_forced_update(node, 10, &file(0), true);
+            files.note_forced_update(node, 10, &file(0));
             Ok(())
         })
         .unwrap();
@@ -348,7 +352,7 @@ fn a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size() {
     let node = process.look_up("file", &file(72));
     assert!(process.files.was_told_more_than(node, 8) && !process.files.has_shrunk(node));
     process.files.note_end_of_pages(node, 8, true);
-    process.files.note_forced_update(node, 1, &file(8), true);
+    process.files.note_forced_update(node, 1, &file(8));
     assert!(!process.files.was_told_more_than(node, 8) && process.files.has_shrunk(node));
     assert!(process.crash().files.has_shrunk(node));
 }

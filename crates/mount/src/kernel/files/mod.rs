@@ -7,22 +7,19 @@
 //!   and their own size. Such a call can begin after our reply has left, so no ordering of replies prevents this.
 //!   When a reply to `GETATTR` leaves, the kernel must have at least that size, or a size that the file has had since
 //!   the request came. The table keeps a lower bound, and [`Files::getattr`] raises the kernel's size if need be.
-//! - **Access.** When another host changes a file's owner or mode, lookups return a new FUSE node, for which the kernel
-//!   has no old attributes. Open descriptors keep the old node. But a second node has a second set of pages. So a node
-//!   that has pages is still returned to users whose rights did not change, and to all users while there are no writes
-//!   that could make the kernel ignore the new attributes. A file that is not open [keeps its node](Files::settle_access).
 
-mod modes;
 mod pages;
 mod sizes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
+use catena_client::Attributes;
 use parking_lot::{Condvar, Mutex};
 
 use super::file::{KernelFile, SavedFile};
-use super::nodes::Nodes;
+use super::nodes::{Dentry, Nodes};
 use super::page_reads::PageReads;
 use super::read_buffers::ReadBuffers;
 use super::records::Records;
@@ -69,6 +66,14 @@ impl Files {
 
     pub fn hand_over(&self) {
         self.table.lock().iter_mut().for_each(|(&node, file)| file.hand_over(node, &self.records));
+    }
+
+    /// As [`Nodes::select_node`], for a regular file.
+    pub fn select_node(&self, attributes: &Attributes, fetched_after: Instant, dentry: &Dentry) -> u64 {
+        let (mut files, node) = (self.table.lock(), self.nodes.select_node(attributes, dentry));
+        let file = files.entry(node).or_insert_with(|| SavedFile::new(KernelFile::new(attributes)));
+        file.change(node, &self.records, |file| self.report_size(node, file, attributes.size, fetched_after));
+        node
     }
 
     /// For a node of any kind.

@@ -12,7 +12,6 @@ use super::Files;
 use crate::fuse::abi::InHeader;
 use crate::fuse::own_calls::InodeLock;
 use crate::fuse::{caller, until_blocked, with_deadline};
-use crate::kernel::access::Access;
 use crate::kernel::file::{KernelFile, LastPart, MAX_WAKE_UP_DELAY, SavedFile};
 use crate::kernel::refusals::WriteId;
 use crate::kernel::sizes::AmbiguousWrite;
@@ -184,14 +183,12 @@ impl Files {
         }
     }
 
-    pub fn note_forced_update(&self, node: u64, request: u64, attributes: &Attributes, is_truncate: bool) {
+    pub fn note_forced_update(&self, node: u64, request: u64, attributes: &Attributes) {
         self.change(node, |file| {
             file.forcing_request = request;
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
             (file.min_size_before_growth, file.may_exceed_latest, file.lowered_to) = (None, false, None);
-            let access = Access::certain(attributes);
-            file.access = if is_truncate { file.access.or(access) } else { access };
         });
     }
 
@@ -555,7 +552,6 @@ impl Files {
             file.may_fall_below_latest |= file.shrinks != before.shrinks;
             self.report_size(node, file, size, fetched_after);
             file.sizes.end_raise(size);
-            file.check_access(&attributes, fetched_after);
         });
         Ok(attributes)
     }
