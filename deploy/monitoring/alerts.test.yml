@@ -94,7 +94,7 @@ tests:
           - {labels: '{alertname="CatenaHostPartitioned"}', value: 1}
           - {labels: '{alertname="CatenaCallsStall"}', value: 1}
           - {labels: '{alertname="CatenaApplicationErrors"}', value: 1}
-          - {labels: '{alertname="CatenaSyncfsSavesNothing"}', value: 1}
+          - {labels: '{alertname="CatenaWritesUnbuffered"}', value: 1}
           - {labels: '{alertname="CatenaDataCorrupt"}', value: 1}
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
           - {labels: '{alertname="CatenaNodeUnreachable"}', value: 1}

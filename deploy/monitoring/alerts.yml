@@ -82,12 +82,12 @@ groups:
           summary: "Applications on {{ $value }} mounts got EIO. Data may have been lost"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationerrors
 
-      - alert: CatenaSyncfsSavesNothing
+      - alert: CatenaWritesUnbuffered
         expr: count(catena_mount_lacks_syncfs == 1)
         labels: {severity: warning}
         annotations:
-          summary: "On {{ $value }} mounts, syncfs and sync succeed without making writes durable"
-          runbook: /usr/share/doc/catena/docs/monitoring.md#catenasyncfssavesnothing
+          summary: "On {{ $value }} mounts, every write waits for the drives, because the kernel sends no syncfs"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenawritesunbuffered
 
       - alert: CatenaDataCorrupt
         expr: increase(catena_drive_unrepairable_total[1h]) > 0

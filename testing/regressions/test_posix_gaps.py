@@ -253,7 +253,7 @@ def lock_byte(descriptor, command, byte):
     fcntl.fcntl(descriptor, command, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
 
 
-def errors_of_a_cycle(lab, hosts, one_file=False, before_the_last=lambda: None):
+def errors_of_a_cycle(lab, hosts, one_file=False, before_the_last=lambda: None, has_threads=False):
     """Each process locks its own byte, and then waits for the next one's. It exits once that call returns."""
     all_hold, last_may_go = multiprocessing.Barrier(len(hosts) + 1), multiprocessing.Event()
 
@@ -261,6 +261,8 @@ def errors_of_a_cycle(lab, hosts, one_file=False, before_the_last=lambda: None):
         def opened(byte):
             return os.open(lab.path(hosts[index], f"file-{0 if one_file else byte}"), os.O_RDWR | os.O_CREAT)
 
+        if has_threads:
+            in_thread(signal.pause)
         own, following = opened(index), (index + 1) % len(hosts)
         other = own if one_file else opened(following)
         lock_byte(own, fcntl.F_SETLKW, index)
@@ -289,6 +291,13 @@ def test_a_deadlock_of_fcntl_locks_is_detected(lab, files):
 def test_a_deadlock_is_detected_by_a_new_meta_leader(lab):
     lab.up()
     errors = errors_of_a_cycle(lab, [0, 1], True, lambda: (lab.kill("meta-0"), lab.do("start", "meta-0")))
+    expect(errors == [errno.EDEADLK], f"the locks give {errors}")
+
+
+@known_issue("lock-deadlocks-go-undetected")
+def test_a_deadlock_of_processes_with_several_threads_is_detected(lab):
+    lab.up()
+    errors = errors_of_a_cycle(lab, [0, 1], has_threads=True)
     expect(errors == [errno.EDEADLK], f"the locks give {errors}")
 
 

@@ -9,7 +9,6 @@ import os
 import random
 import re
 import signal
-import socket
 import threading
 import time
 from pathlib import Path
@@ -779,13 +778,6 @@ def test_dot_dot_works_while_another_host_keeps_moving_the_directory(lab):
     mover.result()
 
 
-@known_issue("dot-dot-leads-to-the-old-parent")
-def test_getcwd_is_right_before_any_path_is_used(lab):
-    lab.up()
-    work_in_a_moved_directory(lab)
-    expect(attempt(os.getcwd) != str(lab.path(0, "running/job")), "getcwd gives the old path")
-
-
 def open_before_and_after(lab, change):
     """Two descriptors of one file on host 0, with a change by host 1 between the two opens."""
     here, there = lab.paths("file")
@@ -929,15 +921,6 @@ def test_a_lock_is_free_after_its_last_close_although_the_mount_is_slow_to_hear_
         libc.ptrace(PTRACE_DETACH, thread, None, None)
     # Meta takes a holder that does not answer for 2 s to be frozen.
     expect(not asking.result() or time.monotonic() - began >= 2, "a free lock was refused")
-
-
-@known_issue("directory-flock-ignores-other-hosts")
-def test_two_hosts_cannot_both_lock_a_directory(lab):
-    lab.up()
-    lab.path(0, "run").mkdir()
-    descriptors = [os.open(path, os.O_RDONLY) for path in lab.paths("run")]
-    outcomes = [attempt(fcntl.flock, one, fcntl.LOCK_EX | fcntl.LOCK_NB) for one in descriptors]
-    expect(outcomes != [None, None], "both hosts hold LOCK_EX")
 
 
 @pytest.mark.parametrize(
@@ -1351,22 +1334,6 @@ def test_an_asynchronous_read_reaches_another_hosts_write_beside_an_unfinished_o
     found = attempt(write_and_read, seconds=60)
     lab.signal(signal.SIGCONT, "mount-1")
     expect(found == b"new", f"a read after the other host's write gives {found!r}")
-
-
-@known_issue("sendfile-mixes-two-writes")
-def test_one_sendfile_gives_one_version_of_a_chunk(lab):
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(there, b"a" * MIB)
-    source, (sender, receiver) = os.open(here, os.O_RDONLY), socket.socketpair()
-    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, PAGE)
-    sending = in_thread(os.sendfile, sender.fileno(), source, 0, MIB)
-    found = receiver.recv(1)
-    writing = in_thread(write_file, there, b"b" * MIB, 0)
-    writing.has_ended(20)  # It may wait for the sendfile.
-    found += receiver.recv(MIB - 1, socket.MSG_WAITALL)
-    assert sending.result() == MIB
-    expect(found == b"a" * MIB, f"one sendfile gives {summary(found)}")
 
 
 @pytest.mark.parametrize("call", ["unlink", "rename"])

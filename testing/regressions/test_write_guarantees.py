@@ -5,7 +5,6 @@ import ctypes
 import errno
 import fcntl
 import functools
-import gzip
 import os
 import re
 import select
@@ -215,7 +214,6 @@ def test_a_host_that_dies_in_a_write_leaves_no_error_for_another_that_reads_and_
     expect(synced is None, f"fsync gives {synced}")
 
 
-@known_issue("syncfs-saves-nothing")
 def test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device(lab):
     if os.path.exists("/dev/loop-control"):
         checked(libc.mount(b"/dev/null", b"/dev/loop-control", None, MS_BIND, None))
@@ -227,6 +225,32 @@ def test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device(lab):
     lab.kill("mount-0")
     found = in_thread(read_file, there).result()
     expect(result != 0 or found == data, f"syncfs succeeded, and the file has {summary(found)}")
+
+
+@pytest.mark.parametrize("call", ["append", "overwrite", "copy", "allocate"])
+def test_a_mount_without_syncfs_buffers_no_change(lab, call):
+    lab.up("--syncfs=false")
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    descriptor = os.open(here, os.O_RDWR | (os.O_APPEND if call == "append" else 0))
+    change, expected = {
+        "append": (lambda: os.write(descriptor, b"new"), b"oldnew"),
+        "overwrite": (lambda: os.write(descriptor, b"new"), b"new"),
+        "copy": (lambda: os.copy_file_range(descriptor, descriptor, 3, 0, 3), b"oldold"),
+        "allocate": (lambda: os.posix_fallocate(descriptor, 0, 4), b"old\0"),
+    }[call]
+    change()
+    lab.kill("mount-0")
+    found = in_thread(read_file, there).result()
+    expect(found == expected, f"the file has {found}")
+
+
+def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(lab):
+    lab.up("--syncfs=false", "--flag=mount=--buffer-without-syncfs")
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
+    lab.each("pause", *lab.servers())
+    expect(attempt(os.write, descriptor, b"data") == 4, "the write waits for the servers")
+    expect("syncfs and sync save nothing" in lab.log("mount-0"), "the mount gives no warning")
 
 
 def up_with_syncfs(lab):
@@ -268,7 +292,7 @@ def test_a_mount_tells_the_operator_if_it_was_started_without_syncfs(lab, is_pla
         up_with_syncfs(lab)
     assert not complains()
     lab.catena("remount", lab.path(0), "--", "--syncfs=true")
-    told = [complains(), "save nothing on this mount" in lab.log("mount-0")]
+    told = [complains(), "buffer-without-syncfs" in lab.log("mount-0")]
     expect(told == [is_plain] * 2, f"the metric and the log give {told}")
 
 
@@ -991,21 +1015,3 @@ def test_python_saves_what_a_late_exit_handler_writes_to_a_buffer(lab):
     found = lab.path(1, "log").read_bytes()
     assert found.startswith(b"first ")
     expect(found == b"first last", f"the program ended with status 0, and its file holds {found}")
-
-
-UNCLOSED_GZIP = """
-import catena, threading, time
-file = catena.CatenaFileSystem().open("/log", "w", compression="gzip")
-file.write("text")
-threading.Thread(target=lambda: time.sleep(999), daemon=True).start()
-"""
-
-
-@known_issue("python-exit-leaves-a-compressed-file-unended")
-def test_python_ends_a_compressed_file_that_a_daemon_thread_keeps_at_exit(lab):
-    lab.up()
-    assert lab.spawn_python(UNCLOSED_GZIP).result(60).status == 0
-    found = None
-    with contextlib.suppress(EOFError):
-        found = gzip.decompress(lab.path(1, "log").read_bytes())
-    expect(found == b"text", f"the program ended with status 0, and its file gives {found}")

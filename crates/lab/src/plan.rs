@@ -63,25 +63,14 @@ pub struct Options {
     // journal/hedged-reads.md.
     #[arg(long, conflicts_with = "mounts")]
     pub chains_only: bool,
-    /// Have the mounts answer `syncfs`, as `catena mount` does by default. While such a mount is paused, `sync` hangs
-    /// for the whole machine [default: false]
-    // Makes `syncfs` and `sync` save the mounts' writes; the gain was not measured. Off because a lab's
-    // mounts get paused on machines that have other work. Turn it on to test those calls, as the tests do.
-    // See journal/bugs/syncfs-saves-nothing.md.
+    /// Have the mounts answer `syncfs`, as `catena mount` does. While such a mount is paused, `sync` hangs for the whole
+    /// machine. Other mounts buffer no writes [default: true]
     #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub syncfs: Option<bool>,
     /// Pass a flag to every node of a kind, as in storage=--encrypt-bulk; may be repeated
     #[arg(long = "flag", value_name = "KIND=FLAG")]
     pub flags: Vec<Flag>,
-}
-
-impl Options {
-    /// Tests meet the type of mount that most users do, unless `CATENA_SYNCFS=false` asks for the other.
-    pub fn for_tests(self) -> Self {
-        let is_refused = std::env::var_os("CATENA_SYNCFS").is_some_and(|value| value == "false");
-        Self { syncfs: self.syncfs.or(Some(!is_refused)), ..self }
-    }
 }
 
 /// An extra command-line argument for every node of a kind.
@@ -144,7 +133,7 @@ impl Plan {
             drive_gib: None,
             cache_mib: None,
             flags: Vec::new(),
-            syncfs: false,
+            syncfs: true,
             founders: servers,
             subnet,
             port,

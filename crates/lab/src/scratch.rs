@@ -43,7 +43,7 @@ impl ScratchLab {
         let root = tempfile::Builder::new().prefix("catena-lab-").tempdir();
         let root = root.context("cannot create a temporary directory; set TMPDIR")?;
         fill(root.path())?;
-        let lab = Lab::create(root.path(), binary.as_ref(), &options.clone().for_tests())?;
+        let lab = Lab::create(root.path(), binary.as_ref(), options)?;
         let watchdog = watchdog(binary.as_ref(), &root.keep())?;
         let scratch = Self { lab, watchdog, _permit: permit };
         scratch.up()?;

@@ -57,11 +57,17 @@ pub struct Config {
     // journal entry covers it; see docs/security.md.
     #[arg(long)]
     pub read_only: bool,
-    /// Mount with the type fuseblk.catena where that is possible, which takes root, a loop device and Linux 6.18. Otherwise
-    /// `syncfs` and `sync` save nothing [default: true]
+    /// Mount with the type fuseblk.catena where that is possible, which takes a loop device and Linux 6.18. Otherwise
+    /// `syncfs` and `sync` do not reach the mount, so it buffers no writes [default: true]
     #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub syncfs: Option<bool>,
+    /// Buffer writes even if `syncfs` and `sync` do not reach the mount. Those calls then succeed and save nothing
+    // Spares each write on such a mount the wait for the drives and for meta. Off because a host that dies after `sync`
+    // would lose writes that the call had confirmed. Turn it on if the host's programs rely only on `fsync` and
+    // `close`. See journal/one-kind-of-mount.md.
+    #[arg(long, env = "CATENA_BUFFER_WITHOUT_SYNCFS")]
+    pub buffer_without_syncfs: bool,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,

@@ -59,7 +59,7 @@ pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     encoder.gauge("catena_mount_calls", &[], in_progress, "Requests in progress.");
     encoder.gauge("catena_mount_oldest_call_seconds", &[], longest, "How long the oldest of them has taken so far.");
     encoder.gauge("catena_mount_has_leases", &[], health.has_leases, "Its session with every volume is valid.");
-    encoder.gauge("catena_mount_lacks_syncfs", &[], calls.metrics.lacks_syncfs.load(Relaxed), "syncfs saves nothing, though the settings ask for it.");
+    encoder.gauge("catena_mount_lacks_syncfs", &[], calls.metrics.lacks_syncfs.load(Relaxed), "syncfs does not reach the mount, and no setting accepts that, so it buffers no writes.");
     encoder.gauge("catena_mount_write_behind_bytes", &[], health.write_behind_bytes, "Written, and not yet on the chains.");
     encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
     encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");

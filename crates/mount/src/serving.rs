@@ -26,7 +26,7 @@ use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
 use crate::memory::Memory;
-use crate::privileges::{check_privileges, proc_id};
+use crate::privileges::{check_privileges, names_snapshot, proc_id};
 use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
@@ -151,11 +151,18 @@ impl Server {
         let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
             bail!("the supervisor has not sent /dev/fuse");
         };
-        if config.syncfs != Some(false) && !options.read_only && !gets_syncfs(mount.as_ref()) {
-            calls.metrics.lacks_syncfs.store(true, Relaxed);
+        let lacks_syncfs =
+            !options.read_only && !names_snapshot(&config.subdir) && !gets_syncfs(mount.as_ref());
+        let buffers_writes = !lacks_syncfs || config.buffer_without_syncfs;
+        calls.metrics.lacks_syncfs.store(!buffers_writes && config.syncfs != Some(false), Relaxed);
+        if !buffers_writes {
             tracing::warn!(
-                "syncfs and sync save nothing on this mount. If an earlier release started it or has served it, \
-                 unmount it and mount it again"
+                "the kernel sends this mount no syncfs, so each write waits until it is durable; to buffer writes, set \
+                 buffer-without-syncfs, after which only fsync and close save them, and syncfs and sync do not"
+            );
+        } else if lacks_syncfs {
+            tracing::warn!(
+                "syncfs and sync save nothing on this mount, because buffer-without-syncfs is set"
             );
         }
         let mut descriptors = descriptors.into_iter();
@@ -168,6 +175,7 @@ impl Server {
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.is_read_only = options.read_only;
+        adapter.buffers_writes = buffers_writes;
         adapter.set_root(root);
         let makes_own_calls = check_privileges().is_ok();
         if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
@@ -267,7 +275,6 @@ impl Drop for Server {
     }
 }
 
-/// A supervisor that tells nothing of its mount is from before the type `fuseblk`.
 fn gets_syncfs(mount: Option<&MountState>) -> bool {
     mount.is_some_and(|mount| mount.device_number.is_of_block_mount() && !mount.has_lost_syncfs)
 }

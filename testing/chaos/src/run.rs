@@ -80,8 +80,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
                 cache_mib: Some(1),
                 flags: vec![Flag { kind: Kind::Mount, argument: "--cache-mib=64".into() }],
                 ..Options::default()
-            }
-            .for_tests(),
+            },
         )?,
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));

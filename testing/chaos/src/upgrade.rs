@@ -47,8 +47,7 @@ pub fn upgrade(config: &UpgradeConfig, binary: &Path) -> Result<()> {
     ensure!(!Lab::exists(&config.directory), "{} holds a lab already", config.directory.display());
     let old = config.from.canonicalize().with_context(|| format!("cannot find {}", config.from.display()))?;
     let (servers, mounts) = (Some(config.servers), Some(config.mounts));
-    let options =
-        Options { etcd: true, servers, mounts, cache_mib: Some(64), ..Options::default() }.for_tests();
+    let options = Options { etcd: true, servers, mounts, cache_mib: Some(64), ..Options::default() };
     let lab = Lab::create(&config.directory, &old, &options)?;
     lab.up()?;
     let old_mounts = (0..config.mounts).map(|mount| (mount, 0..NEVER)).collect();

@@ -124,7 +124,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     );
     catena_lab::isolate()?;
     let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
-    let options = Options { servers, drives, mounts, etcd: true, ..Options::default() }.for_tests();
+    let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
     let lab = Arc::new(Lab::create(&config.directory, binary, &options)?);
     let outcome = conduct(config, &lab, binary);
     outcome.and(lab.down())

@@ -36,7 +36,6 @@ class Lab:
             f"--mounts={mounts}",
             f"--cache-mib={cache_mib}",
         ]
-        os.environ.setdefault("CATENA_SYNCFS", "true")  # the previous release would refuse a flag
         self.do("up", *sizes, *options)
         os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
 

@@ -79,6 +79,8 @@ const AMBIGUOUS: Errno = Errno::INTR;
 pub struct Adapter {
     pub client: Client,
     pub is_read_only: bool,
+    /// Otherwise every write is durable when it returns.
+    pub buffers_writes: bool,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
@@ -154,6 +156,7 @@ impl Adapter {
             mapped: Arc::new(MappedNodes::create()?),
             client,
             is_read_only: false,
+            buffers_writes: true,
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),

@@ -182,7 +182,7 @@ impl Adapter {
         request: CreateIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        let (dentry, options) = (self.nodes.dentry(parent, name), OpenOptions::from_flags(request.flags));
+        let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
         let fetched_after = Instant::now();
         let (mut attributes, open) = loop {

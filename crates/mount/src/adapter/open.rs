@@ -34,7 +34,7 @@ impl Adapter {
     }
 
     pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
-        let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
+        let handle = self.client.open(inode, self.open_options(request.flags)).errno()?;
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.client
                 .clear_set_id_bits(inode)
@@ -50,6 +50,10 @@ impl Adapter {
             open.open_flags |= abi::FOPEN_KEEP_CACHE;
         }
         Ok(open)
+    }
+
+    pub(super) fn open_options(&self, flags: i32) -> OpenOptions {
+        OpenOptions::from_flags(if self.buffers_writes { flags } else { flags | libc::O_DSYNC })
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {

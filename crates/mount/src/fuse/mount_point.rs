@@ -120,9 +120,7 @@ impl MountPoint {
         })?;
         mappings.advice().inspect(|advice| tracing::warn!("{advice}"));
         if let Some(Err(error)) = as_block {
-            tracing::warn!(
-                "syncfs and sync will save nothing, as the mount cannot have the type fuseblk: {error:#}"
-            );
+            tracing::info!("the mount cannot have the type fuseblk: {error:#}");
         }
         Ok((device, mounted))
     }

@@ -306,8 +306,7 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared { options, settings, proc_id, answers_syncfs } => {
-                process.answers_syncfs = answers_syncfs;
+            Report::Prepared { options, settings, proc_id, .. } => {
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -345,7 +344,6 @@ impl Supervisor {
         let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
-        self.has_lost_syncfs |= !process.answers_syncfs;
         let state = self.serving.is_some().then(|| self.state_of(mount));
         process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
         match self.await_report(process, || Ok(()))? {
@@ -388,7 +386,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// What to keep doing while no process serves. A process of the previous release first waits for the cluster.
+    /// What to keep doing while no process serves.
     fn release_dying_callers(&self, mount: &Mount) -> impl Fn() -> Result<()> + use<> {
         let (slots, device) = (self.slots.clone(), mount.device.clone());
         move || {

@@ -83,7 +83,6 @@ pub struct Process {
     /// Known once it has reported [`Report::Prepared`].
     pub proc_id: Option<u32>,
     /// From the same report.
-    pub answers_syncfs: bool,
     /// The file that came with [`Report::Serving`].
     pub mapped_nodes: Option<OwnedFd>,
     /// `None` for a process that was adopted.
@@ -118,7 +117,6 @@ impl Process {
         Ok(Self {
             program,
             proc_id: None,
-            answers_syncfs: false,
             mapped_nodes: None,
             pidfd: pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Arc::new),
             child: Some(child),
@@ -140,7 +138,6 @@ impl Process {
         Self {
             program,
             proc_id,
-            answers_syncfs: true,
             mapped_nodes: None,
             child: None,
             pidfd: Some(Arc::new(pidfd)),

@@ -76,7 +76,7 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
-        /// A release that does not answers `ENOSYS`, after which the kernel never sends that request again.
+        /// Always true. The previous release's supervisor reads it.
         #[serde(default)]
         answers_syncfs: bool,
     },
@@ -119,7 +119,7 @@ pub struct MountState {
     pub oom_score_adjustment: Option<i32>,
     /// The value of [`NOTIFY_VARIABLE`].
     pub notify_socket: Option<String>,
-    /// A process that does not answer `syncfs` has served.
+    /// An early release has answered `ENOSYS` to `SYNCFS`, after which the kernel never sends that request again.
     #[serde(default)]
     pub has_lost_syncfs: bool,
 }
