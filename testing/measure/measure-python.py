@@ -16,9 +16,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy
-
 import catena
+import numpy
 
 MIB, GIB = 1 << 20, 1 << 30
 SHARDS = 8

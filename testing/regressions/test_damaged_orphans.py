@@ -43,7 +43,9 @@ class Overwrite:
 
     def is_staged_on(self, server):
         """The log's record of the write has the range that it changes."""
-        return varint(OFFSET) + varint(OFFSET + LENGTH) in (self.lab.drive(server) / "log-mirror").read_bytes()
+        return (
+            varint(OFFSET) + varint(OFFSET + LENGTH) in (self.lab.drive(server) / "log-mirror").read_bytes()
+        )
 
     def corrupt(self, server, block=0):
         self.lab.flip_bit(server, self.patch[block * 32 * KIB :][:64])

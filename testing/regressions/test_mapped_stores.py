@@ -678,7 +678,7 @@ def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(la
     expect_no_passing_zeros(lab, store_and_truncate)
 
 
-def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20):
+def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20, may_be_refused=False):
     """Host 1 writes just after host 0's truncate. `modify` returns what `mapped_by_one_host` does."""
     lab.up()
     done, core = lab.scratch / "done", {random.choice([*os.sched_getaffinity(0)])}
@@ -687,7 +687,12 @@ def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20):
     def truncate_on_a_busy_core(descriptor):
         os.sched_setaffinity(0, core)
         os.nice(5)
-        os.ftruncate(descriptor, 32)
+        try:
+            os.ftruncate(descriptor, 32)
+        except OSError as error:
+            assert may_be_refused and error.errno == errno.ETXTBSY and os.fstat(descriptor).st_size > 32
+            os.fsync(descriptor)
+            os.ftruncate(descriptor, 32)
 
     def loses_the_write(mapping):
         cell, has_seen = ctypes.c_uint64.from_address(mapping.address + 64), False
@@ -736,7 +741,7 @@ def test_a_slow_truncate_under_two_hosts_modified_pages_does_not_zero_a_later_wr
         Mapping(theirs, PAGE).store(16, b"t")
         return ours, mapping, theirs
 
-    expect_no_zeros_after_slow_truncates(lab, modify)
+    expect_no_zeros_after_slow_truncates(lab, modify, may_be_refused=True)
 
 
 def test_the_crash_of_a_host_that_only_maps_and_reads_a_file_fails_no_sync(lab):

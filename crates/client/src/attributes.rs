@@ -338,33 +338,23 @@ impl Core {
         }
         let outcome = self.apply_changes(inode, file, changes);
         if changes.size.is_some() && outcome.is_ok() {
-            self.own_for_write_backs(inode);
             // Also after a shrink, so that no follower is still about to give its kernel an older, larger size.
             self.announce_size(inode, &mut inode.state.lock(), None);
         }
         outcome
     }
 
-    /// The kernel holds write-backs up until a truncate returns. Those of an unfinished drop are then answered at once,
-    /// so other hosts' reads must wait for them. If this fails, the write-backs ask again and report the error.
-    pub fn own_for_write_backs(&self, inode: &Arc<Inode>) {
-        let lacks_ownership = |state: &State| state.writable_opens > 0 && state.owner.is_none();
-        if self.inodes.invalidator.is_dropping(inode.id) && lacks_ownership(&inode.state.lock()) {
-            // A recall of the truncate's cached lease would wait for the drop.
-            let release = self.release_early(inode, false, true);
-            let _ = self.acquire(inode, &mut inode.state.lock(), Want::Map, release);
-        }
-    }
-
     fn apply_changes(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         file: Option<&OpenFile>,
-        mut changes: meta::AttributeChanges,
+        changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
-        inode.await_write_backs(&mut state)?;
+        let is_under_pages = self.is_under_modified_pages(inode, &mut state)?;
+        // Without ownership, earlier write-backs can be applied only after the drop.
+        inode.await_write_backs_while(&mut state, |state| !is_under_pages || state.owner.is_some())?;
         if changes.size.is_some() {
             self.check_no_lost_lock(&mut state)?;
         }
@@ -375,57 +365,60 @@ impl Core {
             None => Ok(()),
         };
         check(&state)?;
-        state.keep_lease_for_truncate();
         if self.grow_as_owner(inode, &mut state, &changes)? {
             drop(state);
             return self.status(inode).map_err(Error::after_partial_change);
         }
-        let ends_mode =
-            (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
-        let mut releases = Vec::new();
-        if ends_mode {
-            releases.push(self.after_dropping_pages(inode, &mut state, |state| {
-                changes.then_own = state.is_drop_held_up_by_truncate();
-                if changes.then_own {
-                    // This leaves a cached lease, which keeps writers out until the call releases it.
-                    self.give_up_mode_at_once(inode, state, AfterCommit::Cache)?;
-                }
-                self.give_up_mode_at_once(inode, state, AfterCommit::Release)
-            })?);
-        }
-        // The call may wait for the recall of a lease that another thread gets meanwhile.
-        state.pages.kept_by = None;
-        let (errors, ended_epoch) = (state.errors.counts(), state.ended_epoch);
-        drop(state);
-        releases.extend(self.release_early(inode, true, false));
-        let operation = Operation::SetAttributes { inode: inode.id, changes };
-        let (reply, ticket) =
-            inode.session.call_checking(releases, operation, || check(&inode.state.lock()))?;
-        let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
-        let mut state = inode.state.lock();
-        // The reply can overtake that to the commit with which another thread has given the file up.
-        inode.wait_while(&mut state, |state| state.is_giving_up_mode).map_err(Error::after_partial_change)?;
-        self.apply_info(inode, &mut state, &info, ticket.sent);
+        // Emptying the file also clears the errors that giving up its lease has found.
+        let errors = std::cell::OnceCell::new();
+        let check = |state: &State| {
+            errors.get_or_init(|| state.errors.counts());
+            check(state)
+        };
+        let (info, is_complete) = if !is_under_pages {
+            self.change_at_meta(inode, &mut state, changes, check)?
+        } else if let Some(info) = self.truncate_under_pages(inode, &mut state, changes, check)? {
+            (info, true)
+        } else {
+            drop(state);
+            return self.apply_changes(inode, file, changes);
+        };
         if changes.size.is_some() {
             state.following.resized = state.following.resized.max(info.serial);
         }
-        if let Some(owner) = &mut state.owner {
-            owner.has_gone_ahead |= changes.then_own && !info.has_passed_no_stores;
-            state.keep_lease_for_truncate();
-        } else if changes.then_own {
-            // A leader of protocol version 7 grants no ownership here.
-            Guard::unlocked(&mut state, || self.inodes.invalidator.go_around(inode.id));
-        }
         if changes.size == Some(0) && !changes.only_grow {
-            state.errors.record_emptied(&errors);
+            state.errors.record_emptied(errors.get().unwrap_or(&errors_at_start));
             state.save();
         }
-        if state.ended_epoch != ended_epoch {
-            // The reply may lack what this client then published.
+        if !is_complete {
             drop(state);
             return self.status(inode).map_err(Error::after_partial_change);
         }
         Ok(state.merged(info.attributes))
+    }
+
+    /// Makes the call, and adopts its reply. Also returns false if this client has published writes that the reply may lack.
+    fn change_at_meta(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        changes: meta::AttributeChanges,
+        check: impl Fn(&State) -> Result<()>,
+    ) -> Result<(Box<meta::InodeInfo>, bool)> {
+        let ends_mode =
+            (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
+        let release = ends_mode.then(|| self.give_up_mode(inode, state, AfterCommit::Release)).transpose()?;
+        let ended_epoch = state.ended_epoch;
+        let (reply, ticket) = Guard::unlocked(state, || {
+            let releases = release.into_iter().chain(self.release_early(inode, true, false)).collect();
+            let operation = Operation::SetAttributes { inode: inode.id, changes };
+            inode.session.call_checking(releases, operation, || check(&inode.state.lock()))
+        })?;
+        let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
+        // The reply can overtake that to the commit with which another thread has given the file up.
+        inode.wait_while(state, |state| state.is_giving_up_mode).map_err(Error::after_partial_change)?;
+        self.apply_info(inode, state, &info, ticket.sent);
+        Ok((info, state.ended_epoch == ended_epoch))
     }
 }
 

@@ -181,8 +181,9 @@ impl Client {
         if unlocks.is_empty() {
             return outcome;
         }
+        let core = self.core.clone();
         outcome.and(self.core.on_sync_thread(move || {
-            unlocks.finish(&inode);
+            unlocks.finish(&core, &inode);
             Ok(())
         }))
     }
@@ -190,14 +191,16 @@ impl Client {
     /// For the last close. The handle is gone whatever the outcome.
     pub fn release(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.remove(handle)?;
+        self.core.record_closing(&file);
         // The caller's `close` has returned already, so its next lock request must wait for these unlocks and not
         // conflict with them.
         let unlocks = PendingUnlocks::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
-        unlocks.finish(&file.inode);
+        unlocks.finish(&self.core, &file.inode);
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
+        state.execution.closing_writers -= u32::from(file.options.write);
         state.long_appends.advance(handle, u64::MAX);
         self.core.inodes.watch(&file.inode, &state);
         outcome
@@ -304,6 +307,9 @@ impl Core {
         }
         if options.write && state.is_immutable {
             return Err(meta::Error::Immutable.into());
+        }
+        if options.write {
+            self.check_not_executed(inode, state)?;
         }
         if options.truncate {
             let changes = meta::AttributeChanges { size: Some(0), ..Default::default() };

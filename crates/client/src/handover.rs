@@ -57,9 +57,10 @@ impl Core {
         inode.wait_while(&mut state, |state| state.is_giving_up_mode)?;
         let is_sharing = state.owner.is_none();
         // No request is being served, so a drop could not finish. The successor drops the pages.
-        let release = (state.mode.epoch())
-            .map(|_| self.give_up_mode_at_once(inode, &mut state, AfterCommit::Release))
-            .transpose()?;
+        // A cached lease keeps other hosts waiting for the stores that it finds there.
+        let then = if state.may_have_stores() { AfterCommit::Cache } else { AfterCommit::Release };
+        let release =
+            (state.mode.epoch()).map(|_| self.give_up_mode_at_once(inode, &mut state, then)).transpose()?;
         state.try_save()?;
         drop(state);
         // An owner's last commit has released its lease already.

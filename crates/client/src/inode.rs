@@ -20,6 +20,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
+use crate::execution::Execution;
 use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
@@ -107,6 +108,7 @@ pub(crate) struct State {
     pub pages: Pages,
     pub write_backs: WriteBacks,
     pub following: Following,
+    pub execution: Execution,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
     pub frozen: FrozenChunks,
@@ -210,6 +212,7 @@ impl State {
             pages: Pages::default(),
             write_backs: WriteBacks::default(),
             following: Following::default(),
+            execution: Execution::default(),
             layout: Layout::default(),
             frozen: FrozenChunks::default(),
             data: FileData::default(),
@@ -355,6 +358,7 @@ impl State {
         self.recently_used = true;
         self.names |= info.names;
         self.following.adopt(info);
+        self.execution.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
@@ -386,6 +390,7 @@ impl State {
             self.is_shared() && matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_));
         // Ignoring a grant is always safe. An owner's own state is newer than any reply.
         if self.is_giving_up_mode
+            || self.pages.truncates.is_at_meta
             || self.owner.is_some()
             || mode == LeaseMode::Owned(self.ended_epoch)
             || ((self.shared_writers > 0 || self.shared.ranges.is_some()) && mode != self.mode)
@@ -422,7 +427,8 @@ impl State {
         self.leave_mode()
     }
 
-    fn leave_mode(&mut self) -> Layout {
+    /// As [`Self::end_mode`], if no other host can write before the next mode begins.
+    pub fn leave_mode(&mut self) -> Layout {
         if let Some(owner) = self.owner.take() {
             self.ended_epoch = owner.epoch;
         }
@@ -468,8 +474,11 @@ impl State {
             self.lease_generation += 1;
         }
         let mode = self.committing_epoch.map_or(self.mode, LeaseMode::Owned);
-        let is_wanted = self.opens > 0 || self.names || mode != LeaseMode::None;
+        let is_wanted = self.opens > 0 || self.names || mode != LeaseMode::None || self.may_have_stores();
         self.held &= is_wanted;
+        if !is_wanted {
+            self.execution.record_hold_ended();
+        }
         is_wanted.then(|| Claim {
             inode,
             serial: self.serial,
@@ -479,6 +488,8 @@ impl State {
             is_appender: self.appenders.is_claimed(),
             follows: self.following.handles > 0,
             writer_report: self.writer_report(),
+            may_have_stores: self.may_have_stores() && !self.write_backs.are_overtaken,
+            executes: self.execution.is_claimed(),
         })
     }
 }
@@ -510,6 +521,7 @@ mod tests {
             is_followed: false,
             has_dirty_tail: false,
             has_passed_no_stores: false,
+            is_executed: false,
         }
     }
 

@@ -126,6 +126,7 @@ impl InodeCache {
         state.end_mode();
         state.held = false;
         state.appenders.record_hold_ended();
+        state.execution.record_hold_ended();
         state.remember_until = inode.session.latest();
         Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
     }

@@ -54,7 +54,7 @@ impl Core {
         }
     }
 
-    /// Asks meta once for a lease that the state does not allow yet.
+    /// Asks meta at most once for a lease that the state does not allow yet.
     pub fn ask_for_lease(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -62,6 +62,9 @@ impl Core {
         want: Want,
         unsynced: Unsynced,
     ) -> Result<()> {
+        if state.pages.truncates.is_at_meta {
+            return inode.wait_while(state, |state| state.pages.truncates.is_at_meta);
+        }
         let wants_no_sharing = matches!(want, Want::Own | Want::WriteBack | Want::Cache | Want::Map);
         let has_pages = state.pages.may_exist || self.inodes.invalidator.is_dropping(inode.id);
         // Meta turns a cached lease into ownership without recalling it, which spares the pages a drop.
@@ -208,9 +211,8 @@ impl Core {
         (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
     }
 
-    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
+    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) {
         let mut state = inode.state.lock();
-        let was_cached = recall.mode && state.mode == LeaseMode::Cached;
         if recall.mode {
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
@@ -218,7 +220,9 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             state.long_appends.recalls += 1;
             await_last_part(inode, &mut state);
-            let outcome = self.give_up_mode_after_keepers(inode, &mut state);
+            recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));
+            let outcome =
+                if recall.mode { self.give_up_mode_after_keepers(inode, &mut state) } else { Ok(()) };
             state.long_appends.recalls -= 1;
             inode.changed.notify_all();
             if outcome.is_err() {
@@ -238,7 +242,7 @@ impl Core {
         };
         self.inodes.watch(inode, &state);
         // The stores were made before the call that wants the lease, so they must be applied before it too.
-        let has_stores = was_cached && !state.write_backs.is_empty();
+        let has_stores = recall.mode && !state.write_backs.is_empty();
         if has_stores && self.acquire(inode, &mut state, Want::WriteBack, Some(release)).is_ok() {
             let _ = self.apply_write_backs(inode, &mut state);
             return;
@@ -254,6 +258,7 @@ impl Core {
         state.following.record_expiry();
         state.appenders.record_hold_ended();
         state.writer_reports.record_hold_ended();
+        state.execution.record_hold_ended();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
             state.end_mode();
@@ -274,6 +279,7 @@ impl Core {
             state.errors.record_dropped_writes();
         }
         if state.mode.epoch().is_some() {
+            state.overtake_stores();
             // If it was only a lock that was lost, meta still counts us as a writer.
             let (session, release) = (inode.session.clone(), state.abandoning_release(inode.id));
             self.recalls.run(move || session.release(&[release]));
@@ -286,6 +292,7 @@ impl Core {
         state.held = false;
         state.appenders.record_hold_ended();
         state.writer_reports.record_hold_ended();
+        state.execution.record_hold_ended();
         state.following.record_expiry();
         state.save_all();
         inode.changed.notify_all();
@@ -330,6 +337,9 @@ impl LeaseHolder for Core {
         if joined.expired || !session.is_valid() {
             inodes.iter().for_each(|inode| self.expire_leases(inode));
         }
+        for inode in joined.overtaken.iter().filter_map(|&id| self.inodes.get(id)) {
+            inode.state.lock().overtake_stores();
+        }
         for inode in joined.lost.iter().filter_map(|&id| self.inodes.get(id)) {
             self.revoke_leases(&inode, joined.unlocked.contains(&inode.id));
         }
@@ -340,6 +350,7 @@ impl LeaseHolder for Core {
         let (Notice::Recall(Recall { inode, .. })
         | Notice::QuerySize { inode, .. }
         | Notice::QueryLocks { inode, .. }
+        | Notice::QueryOpens { inode, .. }
         | Notice::SizeChanged { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
@@ -347,6 +358,7 @@ impl LeaseHolder for Core {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
+            Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
             Notice::SizeChanged { serial, buffered_size, .. } => {
                 core.answer_size_notice(&inode, serial, buffered_size)
             }
@@ -377,6 +389,7 @@ impl LeaseHolder for Core {
         for inode in self.inodes.of(volume) {
             self.revoke_leases(&inode, true);
             let mut state = inode.state.lock();
+            state.overtake_stores();
             if !std::mem::take(&mut state.pending_appends).is_empty() {
                 state.errors.lose();
                 state.errors.record_dropped_writes();

@@ -19,7 +19,7 @@
 //! - `session` keeps a session with each volume's meta leader, and `chunk_io` reads and writes chunks.
 //! - `inode` is one file's cached state, `inode_cache` the table of inodes, and `handle` the table of open files.
 //! - `lease` gets leases and gives them back. `data_cache` caches file data under those leases.
-//! - `names`, `attributes`, `file`, `locks`, `read` and `write` implement the calls of [`Client`].
+//! - `names`, `attributes`, `file`, `execution`, `locks`, `read` and `write` implement the calls of [`Client`].
 //! - `recovery` keeps what a restarted process needs to go on, and `handover` prepares for a planned restart.
 //! - `client` assembles the parts, `maintenance` runs the background tasks, and `proxy` shares one client among a
 //!   host's processes.
@@ -30,6 +30,7 @@ mod chunk_io;
 mod client;
 mod data_cache;
 mod error;
+mod execution;
 mod file;
 mod following;
 mod handle;
@@ -67,7 +68,9 @@ pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
 pub use read::pages::PageLease;
-pub use write::{AppendPart, KernelOffset, Merge, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel};
+pub use write::{
+    AppendPart, KernelOffset, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
+};
 
 /// The state machines with which a file's owner binds new chunks to chains. They do no I/O, so the simulator runs them
 /// too.

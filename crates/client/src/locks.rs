@@ -1,4 +1,6 @@
 //! The calls that take, test and drop `flock` and `fcntl` locks. Meta decides every conflict.
+//!
+//! Before a lock is dropped or weakened, this host's [stores](crate::write::stores) are published.
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
@@ -34,6 +36,9 @@ impl Client {
     ) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
         self.core.has_used_locks.store(true, SeqCst);
+        if inode.state.lock().locks.may_give_up(&lock) {
+            self.core.publish_stores()?;
+        }
         let (mut _turn, mut detect_deadlock) = (None, false);
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
         let is_sole_thread = LazyCell::new(is_sole_thread);
@@ -93,9 +98,9 @@ impl Client {
 
     /// Says that [`Self::release`] is about to be called.
     pub fn announce_release(&self, handle: Handle) {
-        if self.core.has_used_locks.load(SeqCst)
-            && let Ok(file) = self.core.handles.get(handle)
-        {
+        let Ok(file) = self.core.handles.get(handle) else { return };
+        self.core.record_closing(&file);
+        if self.core.has_used_locks.load(SeqCst) {
             file.inode.state.lock().locks.record_releasing(handle);
         }
     }
@@ -137,7 +142,7 @@ impl Core {
     }
 
     /// Waits until the unlocks have begun for every last close that the kernel has queued. That takes only local steps.
-    fn await_releases(&self, state: &mut Guard<'_>) {
+    pub fn await_releases(&self, state: &mut Guard<'_>) {
         let inode = state.id;
         Guard::unlocked(state, || self.await_releases.get().inspect(|await_releases| await_releases(inode)));
         while state.locks.is_releasing() && !self.is_stopping.load(SeqCst) {
@@ -268,7 +273,11 @@ impl PendingUnlocks {
         self.0.is_empty()
     }
 
-    pub fn finish(self, inode: &Inode) {
+    pub fn finish(self, core: &Core, inode: &Inode) {
+        // This fails only if the client has stopped, and then no unlock is sent either.
+        if !self.is_empty() && interrupt::shielded(|| core.publish_stores()).is_err() {
+            return;
+        }
         for (holder @ (family, owner), ranges) in self.0 {
             for (start, end) in ranges.into_iter().map(RangeInclusive::into_inner) {
                 let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start, end }.into();

@@ -58,6 +58,7 @@ impl Metrics {
             | ReportSize { .. }
             | ConfirmLocks { .. }
             | ConfirmSize { .. }
+            | ReportOpens { .. }
             | AnnounceSize { .. }
             | AwaitFence { .. }
             | Leave => {
@@ -67,6 +68,7 @@ impl Metrics {
             | LookupWithPrefetch { .. }
             | Acquire { .. }
             | FollowSize { .. }
+            | Open { .. }
             | List { .. }
             | ListViews { .. }
             | CheckNames { .. }

@@ -22,12 +22,13 @@ use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
-use crate::adapter::Adapter;
+use crate::adapter::{Adapter, is_write_back};
 use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, opcode};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
-use crate::fuse::{Device, Request};
+use crate::fuse::{Device, Request, is_linux_at_least};
 use crate::gate::Gate;
+use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
 use crate::kernel::write_parts::PartOutcome;
 use crate::memory::{HeldRequest, Memory};
 use crate::serving::Event;
@@ -101,6 +102,14 @@ impl Workers {
         std::mem::forget(workers.clone());
         let asked = workers.clone();
         workers.adapter.client.on_awaited_releases(move |inode| asked.await_releases(inode));
+        if !is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
+            let asked = workers.clone();
+            workers.adapter.client.on_early_ends_of_write_backs(move |inode| {
+                asked.adapter.await_write_backs(inode, || asked.await_releases(inode))
+            });
+        }
+        let asked = workers.clone();
+        workers.adapter.client.on_awaited_stores(move |inode| asked.adapter.write_back_pages(inode));
         let asked = workers.clone();
         workers
             .adapter
@@ -201,11 +210,19 @@ impl Workers {
             if header.opcode == opcode::WRITE {
                 self.adapter.receive_write(Request { header, arguments: request.arguments.clone() });
             }
+            let is_write_back = header.opcode == opcode::WRITE
+                && request.arguments.clone().take().is_ok_and(|write| is_write_back(&write));
+            if is_write_back {
+                self.adapter.write_backs.receive(header.unique, header.node);
+            }
             self.gate.end_receiving(slot);
             self.note_request(request);
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
             self.finish_suspended(slot, self.serve(header, held));
+            if is_write_back {
+                self.adapter.write_backs.answer(header.unique);
+            }
             if !self.rejoin_receivers() {
                 break;
             }

@@ -217,7 +217,8 @@ impl Peer {
     fn claim_as_writer(&mut self, inode: InodeId) -> Claim {
         let (serial, mode, writer_report) = (self.joined, LeaseMode::None, self.writer_report(inode));
         let [names, locked, is_appender, follows] = [false; 4];
-        Claim { inode, serial, names, mode, locked, is_appender, follows, writer_report }
+        let (may_have_stores, executes) = (true, inode.0.is_multiple_of(4));
+        Claim { inode, serial, names, mode, locked, is_appender, follows, writer_report, may_have_stores, executes }
     }
 
     /// Keeps what the later steps of a direct append or a range lease must repeat.
@@ -295,7 +296,7 @@ impl Rig<'_> {
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
                 let commit =
-                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then, emptied: Vec::new() };
+                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then, emptied: Vec::new(), owes_stores: size % 2 == 1 };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
             Step::OrderDirect(client, inode, length) => {
@@ -578,7 +579,7 @@ impl Rig<'_> {
         self.settle();
         for notice in std::mem::take(&mut self.peer(client).notices) {
             let (releases, answer) = match notice {
-                Notice::Recall(Recall { inode, serial, names, mode, unlinked: forget }) => {
+                Notice::Recall(Recall { inode, serial, names, mode, unlinked: forget, .. }) => {
                     let release = Release {
                         inode,
                         serial,
@@ -599,6 +600,9 @@ impl Rig<'_> {
                 }
                 Notice::QueryLocks { inode, serial: query } => {
                     (vec![], Operation::ConfirmLocks { inode, query })
+                }
+                Notice::QueryOpens { inode, serial: query, .. } => {
+                    (vec![], Operation::ReportOpens { inode, query, is_open: false })
                 }
                 Notice::RecallRange { .. } => continue,
             };

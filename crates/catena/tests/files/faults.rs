@@ -89,7 +89,7 @@ fn a_write_waits_for_a_drop_of_pages_that_takes_longer_than_a_lease() {
     let [writer, reader] = cluster.clients();
     store(&writer, "file", b"cached");
     let file = File::open(&reader, "file");
-    reader.page_lease(file.handle, 4096).unwrap().acquire().unwrap();
+    reader.page_lease(file.handle).unwrap().acquire().unwrap();
     let (sender, dropped) = std::sync::mpsc::channel();
     reader.on_stale_pages(move |_| {
         std::thread::sleep(catena_wire::meta::SESSION_LEASE * 6 / 5);
@@ -115,7 +115,7 @@ fn a_file_may_have_pages_from_a_page_read_until_the_end_of_their_drop() {
     });
     for _ in 0..2 {
         assert!(!client.may_have_pages(file.inode));
-        client.page_lease(file.handle, 4096).unwrap().acquire().unwrap();
+        client.page_lease(file.handle).unwrap().acquire().unwrap();
         assert!(client.may_have_pages(file.inode));
         std::thread::scope(|scope| {
             scope.spawn(|| client.drop_open_pages().unwrap());
@@ -132,7 +132,7 @@ fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     let [writer, reader] = cluster.clients();
     store(&writer, "file", b"cached");
     let file = File::open(&reader, "file");
-    reader.page_lease(file.handle, 4096).unwrap().acquire().unwrap();
+    reader.page_lease(file.handle).unwrap().acquire().unwrap();
     assert_eq!(file.contents(), b"cached");
     let (sender, dropped) = std::sync::mpsc::channel();
     reader.on_stale_pages(move |inode| _ = sender.send(inode));

@@ -33,7 +33,7 @@ fn a_truncate_under_modified_pages_keeps_its_lease_though_a_recall_has_begun() {
     let write_backs = Arc::new(Mutex::new(()));
     let awaited = write_backs.clone();
     ours.client.on_stale_pages(move |_| drop(awaited.lock()));
-    ours.client.page_lease(ours.handle, 100).unwrap().acquire().unwrap();
+    ours.client.page_lease(ours.handle).unwrap().acquire().unwrap();
 
     scope(|scope| {
         let (_keeper, write) = ours.client.while_truncating(ours.inode, || {
@@ -91,7 +91,7 @@ fn a_truncate_does_not_wait_for_a_page_read_that_it_holds_up() {
         let file = File::open(&client, name);
         file.write(0, &[1; 100]);
         file.sync();
-        let mut lease = client.page_lease(file.handle, 100).unwrap();
+        let mut lease = client.page_lease(file.handle).unwrap();
         lease.acquire().unwrap();
         sleep(FIRST_ATTEMPT);
         // A second attempt is waited for twice as long as the first took.

@@ -263,7 +263,7 @@ fn a_truncate_just_after_a_punch_keeps_other_writers_out_until_the_pages_have_be
     let (finish_drop, until_finished) = std::sync::mpsc::channel::<()>();
     let until_finished = std::sync::Mutex::new(until_finished);
     mapper.on_stale_pages(move |_| _ = until_finished.lock().unwrap().recv());
-    mapper.page_lease(ours.handle, 4096).unwrap().acquire().unwrap();
+    mapper.page_lease(ours.handle).unwrap().acquire().unwrap();
     let punch = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
     mapper.fallocate(ours.handle, CHUNK as u64, CHUNK as u64, punch).unwrap();
 

@@ -334,6 +334,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             discarded,
             after: then,
             emptied: Vec::new(),
+            owes_stores: false,
         }),
         Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0 },
         Operation::Reserve { inode, epoch, bytes: 0..9 },

@@ -76,6 +76,8 @@ pub(crate) type Ranges = Vec<RangeInclusive<u64>>;
 pub(crate) struct HeldLocks {
     /// Everyone who may hold a lock on one inode.
     holders: HashMap<Holder, Holding>,
+    /// An exclusive lock has been granted since this client last held none at all.
+    has_locked_for_writing: bool,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
@@ -120,6 +122,18 @@ fn without(ranges: Ranges, removed: &RangeInclusive<u64>) -> Ranges {
 impl HeldLocks {
     pub fn holds_any(&self) -> bool {
         self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
+    }
+
+    /// Such a file is likely to be shared memory, as SQLite's `-shm` file is.
+    pub fn has_locked_for_writing(&self) -> bool {
+        self.has_locked_for_writing && self.holds_any()
+    }
+
+    /// Whether the request may drop or weaken a lock that its owner holds.
+    pub fn may_give_up(&self, lock: &Lock) -> bool {
+        let holding = self.holders.get(&(lock.family, lock.owner));
+        let mut held = holding.into_iter().flat_map(|holding| holding.handles.values().flatten());
+        held.any(|range| *range.start() <= lock.end && lock.start <= *range.end())
     }
 
     /// Whether the lock's owner holds any lock of that family.
@@ -220,6 +234,7 @@ impl HeldLocks {
     }
 
     pub fn granted(&mut self, handle: Handle, lock: &Lock) {
+        self.has_locked_for_writing = self.has_locked_for_writing() || lock.kind == LockKind::Write;
         let holding = self.holding(lock);
         holding.subtract(lock);
         holding.handles.entry(handle).or_default().push(lock.start..=lock.end);

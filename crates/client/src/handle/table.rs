@@ -1,6 +1,7 @@
 //! The table of open handles.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use catena_recovery::RecoveryTable;
@@ -14,8 +15,8 @@ use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
-    Saved, SavedAppender, SavedError, SavedFollower, SavedHandle, SavedHandleLimit, SavedKnownLoss,
-    warn_if_unsaved,
+    Saved, SavedAppender, SavedError, SavedExecutor, SavedFollower, SavedHandle, SavedHandleLimit,
+    SavedKnownLoss, warn_if_unsaved,
 };
 use crate::{Error, Result};
 
@@ -34,6 +35,8 @@ pub(crate) struct OpenFile {
     saved_known_loss: Mutex<Option<Saved<SavedKnownLoss>>>,
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
+    executor: Mutex<Option<Saved<SavedExecutor>>>,
+    is_closing: AtomicBool,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
@@ -53,6 +56,8 @@ impl OpenFile {
             saved_known_loss: Mutex::default(),
             appender: Mutex::default(),
             follower: Mutex::default(),
+            executor: Mutex::default(),
+            is_closing: AtomicBool::new(false),
             first_write_error: saved
                 .first_write_error
                 .as_ref()
@@ -72,6 +77,16 @@ impl OpenFile {
     /// Whether the handle [follows](crate::following) its file's size.
     pub fn is_follower(&self) -> bool {
         self.follower.lock().is_some()
+    }
+
+    /// Returns whether the handle [executed](crate::execution) its file until now.
+    pub fn take_executor(&self) -> bool {
+        self.executor.lock().take().is_some()
+    }
+
+    /// Returns whether this is the first call.
+    pub fn record_closing(&self) -> bool {
+        !self.is_closing.swap(true, SeqCst)
     }
 
     pub fn record_write_error(&self, error: &Error) {
@@ -244,6 +259,17 @@ impl HandleTable {
         if let Ok(file) = self.get(Handle(saved.0)) {
             *file.follower.lock() = Some(saved);
             file.inode.state.lock().following.handles += 1;
+        }
+    }
+
+    pub fn record_executor(&self, file: &OpenFile) -> Result<()> {
+        Saved::set(&mut file.executor.lock(), &self.recovery, SavedExecutor(file.handle.0))
+    }
+
+    pub fn restore_executor(&self, saved: Saved<SavedExecutor>) {
+        if let Ok(file) = self.get(Handle(saved.0)) {
+            *file.executor.lock() = Some(saved);
+            file.inode.state.lock().execution.handles += 1;
         }
     }
 

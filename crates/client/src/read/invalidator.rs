@@ -6,6 +6,7 @@ use parking_lot::{Condvar, Mutex};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use crate::{Result, interrupt};
@@ -15,8 +16,12 @@ const THREADS: usize = 16;
 /// Runs the callback that drops pages. Its drops are kept by number, because they can outlast a cached inode.
 pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
-    /// See [`crate::Client::on_held_up_drop`].
-    pub go_around: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    /// A predecessor's kernel may have pages, so no drop counts before the callback has been set.
+    pub awaits_callback: AtomicBool,
+    /// See [`crate::Client::on_awaited_stores`].
+    pub write_back: OnceLock<Box<dyn Fn(InodeId) -> bool + Send + Sync>>,
+    /// See [`crate::Client::on_early_ends_of_write_backs`].
+    pub await_write_backs: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`crate::Client::on_held_write_back`].
     pub drop_other_pages: OnceLock<Box<DropOtherPages>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
@@ -40,7 +45,9 @@ impl Default for Invalidator {
     fn default() -> Self {
         Self {
             callback: OnceLock::new(),
-            go_around: OnceLock::new(),
+            awaits_callback: AtomicBool::new(false),
+            write_back: OnceLock::new(),
+            await_write_backs: OnceLock::new(),
             drop_other_pages: OnceLock::new(),
             unfinished: Mutex::default(),
             finished: Condvar::new(),
@@ -55,8 +62,14 @@ impl Invalidator {
         self.callback.get_or_init(|| Box::new(drop_pages));
     }
 
-    pub fn go_around(&self, inode: InodeId) {
-        self.go_around.get().inspect(|go_around| go_around(inode));
+    /// Whether `munmap` and `sync_file_range` wait for the answers to their write-backs.
+    pub fn are_write_backs_awaited(&self) -> bool {
+        self.await_write_backs.get().is_none()
+    }
+
+    /// Has the modified pages written back, and drops none. Returns false if that cannot be done.
+    pub fn write_back(&self, inode: InodeId) -> bool {
+        self.are_write_backs_awaited() && self.write_back.get().is_some_and(|write_back| write_back(inode))
     }
 
     pub fn is_dropping(&self, inode: InodeId) -> bool {
@@ -82,11 +95,6 @@ impl Invalidator {
         }
     }
 
-    /// Ends the present round of each [`Self::wait_for_drop`].
-    pub fn wake_waiters(&self) {
-        self.finished.notify_all();
-    }
-
     pub fn drop_pages(self: &Arc<Self>, inode: InodeId, is_stale: bool) {
         let mut unfinished = self.unfinished.lock();
         let drops = unfinished.entry(inode).or_default();
@@ -100,8 +108,12 @@ impl Invalidator {
     }
 
     fn run(&self, inode: InodeId) {
+        if self.awaits_callback.load(SeqCst) {
+            self.callback.wait();
+        }
         self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_queued = false);
         self.callback.get().inspect(|callback| callback(inode));
+        self.await_write_backs.get().inspect(|await_write_backs| await_write_backs(inode));
         if let Entry::Occupied(mut drops) = self.unfinished.lock().entry(inode) {
             drops.get_mut().count -= 1;
             if drops.get().count == 0 {

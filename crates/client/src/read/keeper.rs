@@ -12,18 +12,12 @@ use std::time::{Duration, Instant};
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{AfterCommit, Unsynced, Want};
 
-use super::pages::MAX_DROP_TIME_IN_TRUNCATE;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::{Client, Result, interrupt};
 
 /// The caller may get no core, or its page may be waiting for a chain.
 const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
-/// A leader of protocol version 7 may grant a reader nothing better than a shared lease. But one such lease proves nothing:
-/// another thread may have got it, after a recall overtook the answer. After this many, ownership is asked for.
-const SHARED_LEASES_BEFORE_OWNING: u32 = 2;
-/// A client that may not write cannot ask for that, and gives up.
-const MAX_SHARED_LEASES: u32 = 8;
 
 /// The keepers of one file's lease.
 #[derive(Default)]
@@ -63,7 +57,7 @@ impl State {
 
     /// Whether this thread's truncate owns the file, and needs nothing more of meta to serve page reads.
     fn truncate_may_keep_lease(&self) -> bool {
-        self.pages.kept_by == Some(std::thread::current().id())
+        self.pages.truncates.is_this_threads()
             && self.allows(Want::Own)
             && !self.is_mode_ending()
             && self.pages.keepers.asking_reads == 0
@@ -129,15 +123,17 @@ impl Core {
     }
 
     fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
-        let (mut waited, mut shared_leases) = (Duration::ZERO, 0);
-        while !state.owns_only_for_stores() && waited < MAX_DROP_TIME_IN_TRUNCATE {
+        let gives_up_at = Moment::now() + MAX_RECALL_DELAY;
+        while !state.owns_only_for_stores() {
             if state.is_drop_held_up_by_truncate() {
                 if state.truncate_may_keep_lease() {
                     return Ok(true);
+                } else if Moment::now() > gives_up_at
+                    || (state.pages.truncates.is_this_threads() && state.owner.is_none())
+                {
+                    break;
                 }
-                let began = Moment::now();
                 inode.changed.wait_for(state, Duration::from_millis(1));
-                waited += Moment::now() - began;
             } else if state.is_too_late_to_keep_lease()
                 || state.is_mode_ending()
                 || state.pages.keepers.asking_reads > 0
@@ -147,16 +143,7 @@ impl Core {
             } else if state.allows(Want::Cache) {
                 return Ok(true);
             } else {
-                // The call may wait for the recall of a lease that another thread gets meanwhile.
-                state.pages.kept_by.take_if(|thread| *thread == std::thread::current().id());
-                let may_write = self.endpoint.credentials.claims().scope.may_write(inode.session.volume);
-                let must_own = may_write && shared_leases >= SHARED_LEASES_BEFORE_OWNING;
-                let want = if must_own { Want::Own } else { Want::Cache };
-                self.ask_for_lease(inode, state, want, Unsynced::Nothing)?;
-                shared_leases += u32::from(state.is_shared());
-                if shared_leases == MAX_SHARED_LEASES {
-                    break;
-                }
+                self.ask_for_lease(inode, state, Want::Cache, Unsynced::Nothing)?;
             }
         }
         Ok(false)

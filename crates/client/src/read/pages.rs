@@ -5,23 +5,21 @@
 //! older bytes, and every store starts from a current page.
 //!
 //! The lease is `Cached` or `Owned`. Nobody is told of a store, so several hosts can modify their copies of one page
-//! under cached leases, and their [write-backs](crate::write) must then be merged. A file that is likely to be stored to
-//! is therefore read under ownership: see [`State::want_for_pages`].
+//! under cached leases. [`crate::write::stores`] has the rules that keep that right. [`State::want_for_pages`] only
+//! chooses the lease that is likely to be faster.
 //!
 //! A drop waits in the kernel for the reads and write-backs of the file's pages, so none of them may wait for the drop:
 //!
 //! - A page read that has not finished when a drop begins starts again under the next lease. The drop goes around it.
 //! - A write-back does not wait for ownership during a drop. It is answered first, and applied later.
+//! - A [truncate](crate::write::truncates), which holds write-backs up, does not need the lease to go back.
 //!
-//! While the cache holds up a drop, it can [have page reads admitted](Client::finish_page_reads). The drop is then repeated.
-//!
-//! A lease can also be lost: it runs out, meta revokes it, or the drop takes too long. The pages are then *stale*
-//! until a drop in the background has finished.
+//! A lease can also be lost: it runs out, or meta revokes it. The pages are then *stale* until a drop in the background
+//! has finished.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
@@ -32,6 +30,7 @@ use super::keeper::Keepers;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
+use crate::write::Truncates;
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// A file that is open for writing, and has changed within this time, is expected to be stored to.
@@ -43,22 +42,11 @@ const OWNERSHIP_RETRY_PAUSE: Duration = Duration::from_secs(5);
 const TURN: Duration = Duration::from_millis(25);
 /// How long a program is given to use a page that has just been read, and to ask for the next.
 const PAUSE: Duration = Duration::from_millis(2);
-/// A drop that has written nothing back for this long is taken to be stuck. It is time enough for 100 GiB of clean pages.
-const MAX_DROP_TIME: Duration = Duration::from_secs(60);
-/// The kernel writes no page back while it waits for a truncate, and the truncate waits for the lease to go back. So a
-/// drop that has met a modified page cannot finish first.
-pub(super) const MAX_DROP_TIME_IN_TRUNCATE: Duration = Duration::from_millis(250);
-/// The same while the truncate [keeps the lease](Pages::kept_by). It is time enough for a dead follower to expire.
-const MAX_DROP_TIME_IF_KEPT: Duration = Duration::from_secs(15);
+/// A drop may be waiting for a place in the kernel's queue, which waiting page reads can fill. So a read that has waited this
+/// long for a drop is served under the lease that is still held, and the drop is repeated.
+const MAX_WAIT_FOR_DROP: Duration = Duration::from_secs(20);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
-/// A run of page reads has ended once none has come for this long.
-const END_OF_RUN: Duration = Duration::from_millis(10);
-/// A run is waited for until it has had the pages of the longest `read`, with their read-ahead, or for this long.
-const MAX_RUN_BYTES: u64 = 17 << 20;
-const MAX_RUN_TIME: Duration = Duration::from_secs(2);
-/// How often one drop admits page reads. It would never end beside a program that keeps storing.
-const MAX_ADMISSIONS: u32 = 2;
 
 /// What this client knows of one file's pages.
 #[derive(Default)]
@@ -67,13 +55,6 @@ pub(crate) struct Pages {
     pub may_exist: bool,
     /// Counts the drops that have begun.
     drops: u64,
-    /// Of those, the ones that only repeat an unfinished drop.
-    repeated_drops: u64,
-    /// Whether page reads are admitted in spite of a drop, and how often that drop has done so.
-    is_admitting: bool,
-    admissions: u32,
-    /// Counts the bytes of the page reads that have got their lease.
-    bytes_read: u64,
     /// The page reads that have their lease, and when one last ended.
     readers: u32,
     last_read: Moment,
@@ -86,10 +67,9 @@ pub(crate) struct Pages {
     closes_at: Option<Moment>,
     /// Until then ownership is not asked for.
     unowned_until: Moment,
-    /// The calls in progress that change the file's size.
-    truncates: u32,
-    /// The thread of a truncate that does not need the lease to go back. Recalls wait for the drop, and so for the truncate.
-    pub kept_by: Option<ThreadId>,
+    /// The ownership is being turned into a cached lease, and the pages stay.
+    pub are_staying: bool,
+    pub truncates: Truncates,
     pub keepers: Keepers,
 }
 
@@ -97,10 +77,6 @@ impl Pages {
     /// Whether the lease mode is about to be given up.
     pub fn are_leaving(&self) -> bool {
         self.leavers > 0
-    }
-
-    fn first_drops(&self) -> u64 {
-        self.drops - self.repeated_drops
     }
 }
 
@@ -111,7 +87,6 @@ pub struct PageLease {
     /// While it is held: [`Pages::drops`] and the time, when it was acquired.
     held: Option<(u64, Moment)>,
     max_awaited: Duration,
-    length: usize,
 }
 
 impl Client {
@@ -122,12 +97,6 @@ impl Client {
         self.core.inodes.invalidator.set_callback(drop_pages);
     }
 
-    /// Has `go_around` called before a lease goes back with its drop unfinished. It must drop the pages behind those that
-    /// hold the drop up, and wait for none.
-    pub fn on_held_up_drop(&self, go_around: impl Fn(InodeId) + Send + Sync + 'static) {
-        self.core.inodes.invalidator.go_around.get_or_init(|| Box::new(go_around));
-    }
-
     /// Has `drop_others` called while the write-back of a range is left unanswered, and all other write-backs are answered. It
     /// must drop the pages outside that range, and give up if that stalls.
     pub fn on_held_write_back(&self, drop_others: impl Fn(InodeId, Range<u64>) + Send + Sync + 'static) {
@@ -135,65 +104,14 @@ impl Client {
     }
 
     /// For a read whose bytes are kept as pages. The lease has yet to be acquired.
-    pub fn page_lease(&self, handle: Handle, length: usize) -> Result<PageLease> {
+    pub fn page_lease(&self, handle: Handle) -> Result<PageLease> {
         let file = self.core.handles.get(handle)?;
-        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED, length })
-    }
-
-    /// Waits until the present run of page reads has ended. If they are waiting for a drop, they are admitted meanwhile,
-    /// and this returns true. That is safe because the lease stays until the drop has been repeated.
-    pub fn finish_page_reads(&self, inode: InodeId) -> bool {
-        let Some(inode) = self.core.inodes.get(inode) else { return false };
-        let (invalidator, state) = (&self.core.inodes.invalidator, &mut inode.state.lock());
-        let admits = invalidator.is_dropping(inode.id);
-        if admits {
-            if state.pages.is_admitting || state.pages.admissions == MAX_ADMISSIONS {
-                return false;
-            }
-            state.pages.is_admitting = true;
-            state.pages.admissions += 1;
-            inode.changed.notify_all();
-            invalidator.wake_waiters();
-        }
-        let (began, bytes_before) = (Moment::now(), state.pages.bytes_read);
-        while state.covers_pages()
-            && (state.pages.readers > 0 || Moment::now() < state.pages.last_read.max(began) + END_OF_RUN)
-            && state.pages.bytes_read - bytes_before < MAX_RUN_BYTES
-            && Moment::now() < began + MAX_RUN_TIME
-        {
-            Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
-        }
-        if admits {
-            state.pages.is_admitting = false;
-            state.pages.repeated_drops += u64::from(state.pages.may_exist);
-            state.drop_pages(false);
-        }
-        admits
+        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED })
     }
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
     pub fn drop_stale_pages(&self, inode: InodeId) {
         self.core.inodes.invalidator.drop_pages(inode, true);
-    }
-
-    /// Runs `serve` for a truncate, during which the kernel writes no page back. A drop cannot finish then, whatever
-    /// `serve` makes of the truncate, so no lease waits long for one.
-    pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
-        let Ok(inode) = self.core.inode(inode) else { return serve() };
-        let mut state = inode.state.lock();
-        state.pages.truncates += 1;
-        // Any other host may need its lease to go back before it can apply earlier write-backs.
-        if state.owner.is_some() {
-            state.keep_lease_for_truncate();
-        }
-        drop(state);
-        let outcome = serve();
-        if !inode.state.lock().covers_pages() {
-            self.core.own_for_write_backs(&inode);
-        }
-        let pages = &mut inode.state.lock().pages;
-        (pages.truncates, pages.kept_by) = (pages.truncates - 1, None);
-        outcome
     }
 
     /// Whether a read of the file would wait for no other host, and for no drop.
@@ -275,7 +193,6 @@ impl PageLease {
         let (pages, now) = (&mut state.pages, Moment::now());
         pages.may_exist = true;
         pages.readers += 1;
-        pages.bytes_read += self.length as u64;
         pages.readers_awaited_until = pages.readers_awaited_until.max(now + awaited);
         self.held = Some((pages.drops, now));
         Ok(state.attributes.size)
@@ -320,11 +237,12 @@ impl State {
     /// writing that they only read, as `numpy.memmap` does, and thousands of hosts must be able to do that at once.
     fn want_for_pages(&self) -> Want {
         let age = Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds);
+        let expects_stores = age < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_for_writing();
         if self.is_immutable {
             Want::Read
         } else if self.writable_opens > 0
+            && (expects_stores || !self.invalidator.are_write_backs_awaited())
             && !self.pages.keepers.is_any()
-            && age < RECENTLY_MODIFIED_SECONDS
             && Moment::now() >= self.pages.unowned_until
         {
             Want::Map
@@ -343,31 +261,11 @@ impl State {
         }
     }
 
-    pub fn is_drop_held_up_by_truncate(&self) -> bool {
-        self.pages.truncates > 0 && self.writable_opens > 0 && self.invalidator.is_dropping(self.id)
-    }
-
-    /// Does nothing outside [`Client::while_truncating`].
-    pub fn keep_lease_for_truncate(&mut self) {
-        self.pages.kept_by = (self.pages.truncates > 0).then(|| std::thread::current().id());
-    }
-
-    /// How long this thread waits for a drop that writes nothing back.
-    fn max_drop_time(&self) -> Duration {
-        match self.pages.kept_by {
-            _ if !self.is_drop_held_up_by_truncate() => MAX_DROP_TIME,
-            Some(thread) if thread != std::thread::current().id() => MAX_DROP_TIME_IF_KEPT,
-            _ => MAX_DROP_TIME_IN_TRUNCATE,
-        }
-    }
-
-    fn admits_page_reads(&self) -> bool {
-        self.pages.is_admitting && self.covers_pages() && !self.is_mode_ending()
-    }
-
     /// Whether no other host can have written the file since its pages were read.
     pub fn covers_pages(&self) -> bool {
-        matches!(self.mode, LeaseMode::Cached | LeaseMode::Owned(_)) && !self.invalidator.is_stale(self.id)
+        let has_lease = matches!(self.mode, LeaseMode::Cached | LeaseMode::Owned(_))
+            || (self.pages.are_staying && self.committing_epoch.is_some());
+        has_lease && !self.invalidator.is_stale(self.id)
     }
 }
 
@@ -378,10 +276,8 @@ impl Core {
         inodes.iter().for_each(|inode| inode.state.lock().drop_pages(false));
         for inode in inodes {
             // A later drop means that pages were read again, and so that this one has finished.
-            let drops = inode.state.lock().pages.first_drops();
-            while self.inodes.invalidator.is_dropping(inode.id)
-                && inode.state.lock().pages.first_drops() == drops
-            {
+            let drops = inode.state.lock().pages.drops;
+            while self.inodes.invalidator.is_dropping(inode.id) && inode.state.lock().pages.drops == drops {
                 self.inodes.invalidator.wait_for_drop(inode.id)?;
             }
         }
@@ -391,10 +287,11 @@ impl Core {
     /// Returns once pages may be read.
     fn lease_for_pages(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         let invalidator = &self.inodes.invalidator;
-        // The drop may be waiting for a request that the kernel can send only after this read.
-        let drop_awaited_until = Moment::now() + MAX_DROP_TIME;
+        let drop_awaited_until = Moment::now() + MAX_WAIT_FOR_DROP;
         let is_closed = |state: &State| {
-            !state.admits_page_reads() && state.pages.closes_at.is_some_and(|at| Moment::now() >= at)
+            let passes_drop = invalidator.is_dropping(inode.id) && Moment::now() >= drop_awaited_until;
+            state.pages.truncates.is_any()
+                || (!passes_drop && state.pages.closes_at.is_some_and(|at| Moment::now() >= at))
         };
         loop {
             inode.wait_while(state, is_closed)?;
@@ -402,8 +299,6 @@ impl Core {
             let want = state.want_for_pages();
             if self.refuses_pages.load(SeqCst) {
                 return Err(Error::stopped());
-            } else if state.admits_page_reads() && inode.session.allows_pages() {
-                return Ok(());
             } else if invalidator.is_dropping(inode.id) && Moment::now() < drop_awaited_until {
                 Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
             } else if state.is_mode_ending() {
@@ -421,7 +316,7 @@ impl Core {
             } else if !inode.session.allows_pages() {
                 inode.wait_while(state, |_| !inode.session.allows_pages())?;
             } else if !is_closed(state) {
-                state.pages.admissions = 0;
+                state.write_backs.are_overtaken &= state.may_have_stores();
                 return Ok(());
             }
         }
@@ -436,19 +331,7 @@ impl Core {
             }
             outcome => outcome?,
         }
-        self.leave_unwanted_sharing(inode, state)
-    }
-
-    /// A meta server of protocol version 7 is asked for [`Want::Read`], and may grant a shared lease. Only
-    /// ownership then ends the others' writes. A client that may not write has to wait until they stop.
-    fn leave_unwanted_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        if !state.is_shared() {
-            return Ok(());
-        } else if self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
-            return self.ask_for_lease(inode, state, Want::Own, Unsynced::Nothing);
-        }
-        self.leave_sharing(inode, state)?;
-        interrupt::wait(&inode.changed, state)
+        Ok(())
     }
 
     /// Has the pages written back and dropped, and then runs `give_up_mode`. Calls other than page reads go on under
@@ -459,11 +342,22 @@ impl Core {
         state: &mut Guard<'_>,
         give_up_mode: impl FnOnce(&mut Guard<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.while_leaving(inode, state, |state| {
+            self.await_drop(inode, state)?;
+            self.apply_write_backs(inode, state)?;
+            give_up_mode(state)
+        })
+    }
+
+    /// While `leave` runs, no keeper begins, and an owner answers no write-back that it has yet to apply.
+    pub fn while_leaving<T>(
+        &self,
+        inode: &Inode,
+        state: &mut Guard<'_>,
+        leave: impl FnOnce(&mut Guard<'_>) -> T,
+    ) -> T {
         state.pages.leavers += 1;
-        let outcome = end_page_reads(state)
-            .and_then(|()| self.drop_pages_in_time(inode, state))
-            .and_then(|()| self.apply_write_backs(inode, state))
-            .and_then(|()| give_up_mode(state));
+        let outcome = leave(state);
         state.pages.leavers -= 1;
         if state.pages.leavers == 0 {
             state.pages.closes_at = None;
@@ -472,29 +366,21 @@ impl Core {
         outcome
     }
 
-    fn drop_pages_in_time(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
-        let (invalidator, mut began) = (&self.inodes.invalidator, Moment::now());
-        let progress = |state: &State| (state.write_backs.latest(), state.max_drop_time());
-        let mut reached = progress(state);
-        state.drop_pages(false);
-        inode.changed.notify_all();
-        while invalidator.is_dropping(inode.id) || state.pages.is_admitting {
-            if std::mem::replace(&mut reached, progress(state)) != reached {
-                began = Moment::now();
+    /// Returns once the kernel has no page of the file, however long that takes.
+    fn await_drop(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        let invalidator = &self.inodes.invalidator;
+        loop {
+            end_page_reads(state)?;
+            state.drop_pages(false);
+            inode.changed.notify_all();
+            while invalidator.is_dropping(inode.id) {
+                inode.session.check_alive()?;
+                Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
             }
-            if Moment::now() - began > reached.1 {
-                // An owner's truncate gets the file back before any other host can write.
-                if state.owner.is_none() || state.pages.kept_by != Some(std::thread::current().id()) {
-                    Guard::unlocked(state, || invalidator.go_around(inode.id));
-                }
-                if state.max_drop_time() <= reached.1 {
-                    tracing::debug!(inode = %inode.id, "a lease goes back before the kernel has dropped its pages");
-                    break;
-                }
+            if !state.pages.may_exist {
+                return Ok(());
             }
-            Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
         }
-        Ok(())
     }
 }
 

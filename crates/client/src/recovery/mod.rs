@@ -9,6 +9,7 @@
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
 //! | [`SavedAppender`] | Claims the file as an appender. |
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
+//! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
@@ -56,13 +57,16 @@ impl Client {
         self.core.lease(&file.inode, &mut file.inode.state.lock(), Want::Read).map_err(Error::for_open_file)
     }
 
-    /// As [`Self::fail_interrupted_write`], for the write-back of a mapping. The stores have returned long ago, and the
-    /// kernel will not send them again, so they count as dropped writes.
+    /// For the write-back of a mapping that was in progress when the predecessor died. The stores have returned long ago,
+    /// and the kernel will not send them again, so they count as dropped writes.
+    ///
+    /// This asks for no lease, which would wait for a drop that needs the answer. Only an owner writes stores, and meta
+    /// fences a dead owner's file before anyone uses it.
     pub fn fail_interrupted_write_back(&self, handle: Handle) -> Result<()> {
         let inode = &self.core.handles.writable(handle)?.inode;
         let error = Error::io("the mount's process died during the write-back of a mapping");
         record_dropped_writes(inode, &mut inode.state.lock(), error);
-        self.fail_interrupted_write(handle)
+        Ok(())
     }
 }
 
@@ -87,6 +91,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }
@@ -105,12 +110,17 @@ impl Core {
         state.attributes.kind = if saved.is_directory { Kind::Directory } else { Kind::File };
         // Nothing relies on the hold until the session is valid, and the join reports it if the inode is gone.
         state.held = true;
+        if saved.write && self.is_mount {
+            // The join must claim the stores that the kernel may have, and no recall may be answered without them.
+            self.inodes.invalidator.awaits_callback.store(true, SeqCst);
+            state.pages.may_exist = true;
+        }
         drop(state);
         self.handles.restore(inode, saved);
         Ok(())
     }
 
-    fn restore_locks(&self) -> Result<()> {
+    fn restore_locks(self: &Arc<Self>) -> Result<()> {
         let mut locked = BTreeMap::new();
         for saved in Saved::<SavedLock>::inherit(&self.recovery)? {
             let inode = self.restored_inode(saved.inode)?;
@@ -121,7 +131,8 @@ impl Core {
         for inode in locked.into_values() {
             let unlocks = PendingUnlocks::of_predecessor(&inode, |handle| self.handles.get(handle).is_ok());
             if !unlocks.is_empty() {
-                self.tasks.run(move || unlocks.finish(&inode));
+                let core = self.clone();
+                self.tasks.run(move || unlocks.finish(&core, &inode));
             }
         }
         Ok(())

@@ -56,6 +56,10 @@ pub(crate) struct SavedAppender(pub u64);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedFollower(pub u64);
 
+/// The handle with this number [executes](crate::execution) its file.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedExecutor(pub u64);
+
 /// The latest loss of any host's writes that a handle need not report. A handle without this record reports every loss.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedKnownLoss {
@@ -152,6 +156,10 @@ impl Value for SavedFollower {
 
 impl Value for SavedKnownLoss {
     const KIND: Kind = Kind(13);
+}
+
+impl Value for SavedExecutor {
+    const KIND: Kind = Kind(17);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -258,6 +266,7 @@ mod tests {
         check(SavedHandleLimit(300), Kind(2), &[0, 172, 2]);
         check(SavedAppender(7), Kind(7), &[0, 7]);
         check(SavedFollower(7), Kind(12), &[0, 7]);
+        check(SavedExecutor(7), Kind(17), &[0, 7]);
         check(SavedKnownLoss { handle: 7, loss: Serial(8) }, Kind(13), &[0, 7, 8]);
         for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
             let handle = SavedHandle {

@@ -180,7 +180,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         mut claims: &[Claim],
         mut appends: &[PendingAppend],
     ) -> Result<meta::Joined, meta::Error> {
-        let (mut lost, mut unlocked) = (Vec::new(), Vec::new());
+        let (mut lost, mut unlocked, mut overtaken) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let (claim_page, append_page);
             (claim_page, claims) = claims.split_at(claims.len().min(meta::MAX_PAGE_ITEMS));
@@ -200,8 +200,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             };
             lost.extend(joined.lost);
             unlocked.extend(joined.unlocked);
+            overtaken.extend(joined.overtaken);
             if last {
-                return Ok(meta::Joined { lost, unlocked, ..joined });
+                return Ok(meta::Joined { lost, unlocked, overtaken, ..joined });
             }
         }
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::{Buffer, InodeId, Moment};
-use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, SESSION_LEASE, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
 use rustix::io::Errno;
 
 use super::{MAX_STEP_BYTES, owner, quota, range_of};
@@ -35,14 +35,24 @@ use crate::{Client, Error, Handle, Result, interrupt};
 /// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
 /// all can be answered and no more can come.
 const MAX_ANSWER_TIME: Duration = Duration::from_secs(2);
-/// Time enough for the lease of a dead reader to run out. A live one may need that queue for a drop of its own.
-const MAX_WAIT_FOR_READERS: Duration = SESSION_LEASE.saturating_mul(2);
+/// Only this many of a file's write-backs wait for other hosts to stop reading. One is enough to keep `munmap` waiting, and
+/// a reader may need the rest of that queue for a drop of its own.
+const MAX_HELD_FOR_READERS: u64 = 16;
 const FIRST_READERS_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_READERS_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Changes the file's present bytes into those to be written, or says why that cannot be done. It is told whether
-/// another host may have written the file since the pages were read. It may run more than once.
-pub type Merge = Box<dyn Fn(&mut [u8], bool) -> Result<(), &'static str> + Send + Sync>;
+/// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than once.
+pub type Merge = Box<dyn Fn(&mut [u8], Rivals) -> Result<(), &'static str> + Send + Sync>;
+
+/// What other hosts may have done to a file since the pages of a write-back were read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rivals {
+    None,
+    /// They have written back stores of their own, which may have been made before or after these.
+    Stores,
+    /// They have made writes that came after these stores.
+    LaterWrites,
+}
 
 /// One file's write-backs that have yet to be applied. They are numbered from one.
 #[derive(Default)]
@@ -53,9 +63,13 @@ pub(crate) struct WriteBacks {
     answered: u64,
     /// The latest whose pages may have outlived their lease.
     uncovered: u64,
+    /// They are [overtaken](super::stores), as are any that the present pages still bring.
+    pub are_overtaken: bool,
+    /// Counts the times that the queue has stopped being empty.
+    round: u64,
     /// A thread is applying the first of the queue.
     is_applying: bool,
-    /// The generation of the cached lease for which meta is being asked whether other hosts' reads wait.
+    /// The round for which meta is being asked whether other hosts' reads wait.
     readers_asked: Option<u64>,
     /// The same, once they do. Other hosts may have been told so too, and then have stores that come after ours.
     readers_wait: Option<u64>,
@@ -118,18 +132,29 @@ impl State {
             .as_ref()
             .is_some_and(|owner| owner.has_gone_ahead || self.write_backs.readers_wait.is_some())
     }
-
-    /// Whether a drop must wait until other hosts have stopped reading. One of stale pages waits for nothing.
-    fn must_stop_readers(&self) -> bool {
-        self.mode == LeaseMode::Cached && self.covers_pages()
-    }
 }
 
 impl Inode {
     /// Waits until the write-backs that have been answered so far are applied, or recorded as dropped.
     pub fn await_write_backs(&self, state: &mut Guard<'_>) -> Result<()> {
+        self.await_write_backs_while(state, |_| true)
+    }
+
+    pub fn await_write_backs_while(
+        &self,
+        state: &mut Guard<'_>,
+        may_wait: impl Fn(&State) -> bool,
+    ) -> Result<()> {
         let answered = state.write_backs.answered;
-        self.wait_while(state, |state| state.write_backs.applied < answered)
+        self.wait_while(state, |state| state.write_backs.applied < answered && may_wait(state))
+    }
+
+    /// Whether a drop must wait until other hosts have stopped reading. Once the lease is running out, it waits for nothing.
+    fn must_stop_readers(&self, state: &State) -> bool {
+        let is_staying = state.pages.are_staying && state.pages.are_leaving();
+        (is_staying || !state.may_apply_write_backs())
+            && self.session.allows_pages()
+            && !state.write_backs.are_overtaken
     }
 }
 
@@ -147,6 +172,7 @@ impl Client {
         let (inode, _credit) = (&file.inode, core.writes.write_back_budget.try_take(length));
         let (has_memory, state) = (_credit.is_some(), &mut inode.state.lock());
         if state.write_backs.is_empty() {
+            state.write_backs.round += 1;
             let (core, inode) = (core.clone(), inode.clone());
             self.core.tasks.run(move || core.empty_write_backs(&inode));
         }
@@ -199,36 +225,36 @@ impl Core {
         number: u64,
         range: Range<u64>,
     ) -> Result<()> {
-        let is_unseen = |state: &State| state.write_backs.applied < number && state.must_stop_readers();
-        let generation = Some(state.lease_generation);
+        let is_unseen = |state: &State| state.write_backs.applied < number && inode.must_stop_readers(state);
+        let round = Some(state.write_backs.round);
         let is_first = is_unseen(state)
-            && state.write_backs.readers_wait != generation
-            && std::mem::replace(&mut state.write_backs.readers_asked, generation) != generation;
+            && state.write_backs.readers_wait != round
+            && std::mem::replace(&mut state.write_backs.readers_asked, round) != round;
         if is_first {
             // The call does not return while meta is out of reach, and the pages must go when their lease ends.
             let (core, inode) = (self.clone(), inode.clone());
-            self.tasks.run(move || core.ask_about_readers(&inode, generation, range));
+            self.tasks.run(move || core.ask_about_readers(&inode, round, range));
         }
         inode.wait_while(state, |state| {
-            let WriteBacks { readers_asked, readers_wait, .. } = state.write_backs;
-            is_unseen(state) && readers_asked == generation && (is_first || readers_wait != generation)
+            let WriteBacks { readers_asked, readers_wait, applied, .. } = state.write_backs;
+            let is_held = is_first || (readers_wait != round && number <= applied + MAX_HELD_FOR_READERS);
+            is_unseen(state) && readers_asked == round && is_held
         })
     }
 
-    /// Asks meta until other hosts' reads wait, and their pages have gone. It cannot be known after an error, as from a leader
-    /// of protocol version 7. The write-back of `held` is answered only after this.
-    fn ask_about_readers(&self, inode: &Inode, generation: Option<u64>, held: Range<u64>) {
+    /// Asks meta until other hosts' reads wait, and their pages have gone, or the session has ended. The write-back of `held`
+    /// is answered only after this.
+    fn ask_about_readers(&self, inode: &Inode, round: Option<u64>, held: Range<u64>) {
         let is_needed =
-            |state: &State| Some(state.lease_generation) == generation && !state.write_backs.is_empty();
+            |state: &State| Some(state.write_backs.round) == round && !state.write_backs.is_empty();
         let answer_others = |state: &mut State| {
             if is_needed(state) {
-                state.write_backs.readers_wait = generation;
+                state.write_backs.readers_wait = round;
             }
             inode.changed.notify_all();
         };
-        let (ends_at, mut interval) = (Moment::now() + MAX_WAIT_FOR_READERS, FIRST_READERS_INTERVAL);
-        let mut has_dropped_pages = false;
-        while Moment::now() < ends_at && is_needed(&inode.state.lock()) {
+        let (mut has_dropped_pages, mut interval) = (false, FIRST_READERS_INTERVAL);
+        while is_needed(&inode.state.lock()) {
             match inode.session.call(Operation::CheckReadersWait { inode: inode.id, has_dropped_pages }) {
                 // The other host's drop may be waiting for this one.
                 Ok(Reply::StillMapped) if !has_dropped_pages => {
@@ -244,7 +270,7 @@ impl Core {
             }
         }
         let state = &mut *inode.state.lock();
-        state.write_backs.readers_asked.take_if(|it| Some(*it) == generation);
+        state.write_backs.readers_asked.take_if(|it| Some(*it) == round);
         answer_others(state);
     }
 
@@ -252,12 +278,8 @@ impl Core {
     fn empty_write_backs(self: &Arc<Self>, inode: &Arc<Inode>) {
         let state = &mut inode.state.lock();
         while !state.write_backs.is_empty() {
-            let want = if state.mode == LeaseMode::Cached || state.owner.is_some() {
-                Want::WriteBack
-            } else {
-                Want::Own
-            };
-            let outcome = self.lease(inode, state, want).and_then(|()| self.apply_write_backs(inode, state));
+            let outcome =
+                self.lease(inode, state, Want::WriteBack).and_then(|()| self.apply_write_backs(inode, state));
             if let Err(error) = outcome {
                 inode.changed.wait_while(state, |state| state.write_backs.is_applying);
                 let count = state.write_backs.queue.len();
@@ -265,13 +287,13 @@ impl Core {
             }
         }
         // The next lease comes only after the other hosts' stores.
-        let Some(generation) = state.write_backs.readers_wait else { return };
+        let Some(round) = state.write_backs.readers_wait else { return };
         if state.owner.is_some()
             && let Ok(release) = self.give_up_mode(inode, state, AfterCommit::Release)
         {
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
-        state.write_backs.readers_wait.take_if(|it| *it == generation);
+        state.write_backs.readers_wait.take_if(|it| *it == round);
         inode.changed.notify_all();
     }
 
@@ -334,14 +356,18 @@ impl Core {
         range: &Range<u64>,
         run: &[Arc<WriteBack>],
     ) -> Result<Option<Buffer>> {
-        let (lease_generation, WriteBacks { applied, uncovered, .. }) =
+        let (lease_generation, &WriteBacks { applied, uncovered, are_overtaken, .. }) =
             (state.lease_generation, &state.write_backs);
-        let uncovered_count = uncovered.saturating_sub(*applied);
+        let rivals = |position| match applied + position < uncovered {
+            _ if are_overtaken => Rivals::LaterWrites,
+            true => Rivals::Stores,
+            false => Rivals::None,
+        };
         let merge = |bytes: &mut [u8]| {
             (0..).zip(run).try_for_each(|(position, write_back)| {
                 let [start, end] = [write_back.range.start, write_back.range.end]
                     .map(|offset| (offset.min(range.end) - range.start) as usize);
-                (write_back.merge)(&mut bytes[start..end], position < uncovered_count)
+                (write_back.merge)(&mut bytes[start..end], rivals(position))
             })
         };
         let owner = state.owner.as_mut().expect("the caller owns the file");

@@ -29,8 +29,10 @@ mod resources;
 mod send;
 mod shared;
 mod stalls;
+pub(crate) mod stores;
 mod streams;
 mod striping;
+pub(crate) mod truncates;
 mod writers;
 mod zero_copy;
 
@@ -43,8 +45,8 @@ use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
 pub use long_appends::AppendPart;
 pub(crate) use long_appends::{LongAppends, await_last_part};
-pub use merge::Merge;
 pub(crate) use merge::WriteBacks;
+pub use merge::{Merge, Rivals};
 pub(crate) use owner::record_dropped_writes;
 pub(crate) use owner_state::Owner;
 pub(crate) use pending_appends::PendingAppends;
@@ -53,6 +55,7 @@ pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
 pub use shared::in_parallel;
 pub(crate) use streams::Streams;
+pub(crate) use truncates::Truncates;
 pub(crate) use writers::WriterReports;
 pub use zero_copy::ZeroCopyBuffer;
 

@@ -289,12 +289,16 @@ impl Core {
         self.with_drained(inode, state, |state| {
             let attributes = state.attributes;
             let owner = state.owner.as_mut().expect("drained");
-            let (has_writes_at_risk, commit) =
+            let (has_writes_at_risk, mut commit) =
                 (owner.has_writes_at_risk(), owner.seal(inode.id, &attributes, then));
+            let keeps_pages =
+                state.pages.are_staying && state.pages.are_leaving() && commit.after == AfterCommit::Cache;
+            commit.owes_stores = !keeps_pages && state.may_have_stores();
             // If meta unbinds chunks, our layout is out of date. The cached lease then only keeps other writers out.
             let (then, keeps_layout) = (commit.after, commit.emptied.is_empty());
             state.committing_epoch = Some(commit.epoch);
-            let (layout, lease_generation) = (state.end_mode(), state.lease_generation);
+            let layout = if keeps_pages { state.leave_mode() } else { state.end_mode() };
+            let lease_generation = state.lease_generation;
             match send_commit(inode, state, commit) {
                 // A change of leader in between has raised the lease generation.
                 Ok(())

@@ -135,6 +135,7 @@ impl Owner {
                 discarded,
                 after: AfterCommit::Abandon,
                 emptied: Vec::new(),
+                owes_stores: false,
             };
         }
         self.has_grown = false;
@@ -151,6 +152,7 @@ impl Owner {
             discarded,
             after: then,
             emptied,
+            owes_stores: false,
         }
     }
 }

@@ -10,7 +10,7 @@ use catena_wire::meta::{
 use super::access::is_guest;
 use super::grants::CallContext;
 use super::journal::Gate;
-use super::waiters::Waiter;
+use super::waiters::{Waiter, is_for_stores};
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
 
@@ -56,11 +56,15 @@ impl Volume {
                 self.confirm_locks(client, inode, query);
                 self.reply(ticket, Ok(Reply::Done));
             }
+            Operation::ReportOpens { inode, query, is_open } => {
+                self.report_opens(client, inode, query, is_open);
+                self.reply(ticket, Ok(Reply::Done));
+            }
             Operation::Leave => {
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            _ if busy => self.reply(ticket, Err(Error::Busy)),
+            _ if busy && !is_for_stores(&operation) => self.reply(ticket, Err(Error::Busy)),
             operation => match session.tickets.insert(sequence, ticket) {
                 // A retry of a call that is waiting takes over its place.
                 Some(earlier) => self.reply(earlier, Err(Error::Busy)),
@@ -178,6 +182,9 @@ impl Volume {
         if waiter.is_scheduled {
             return self.answer_scheduler(response);
         }
+        if response.is_err() {
+            self.restore_lease_of_truncate(waiter);
+        }
         let gate = self.gate(waiter, &response);
         if let Err(error) = response
             && !matches!(error, Error::Rejoin { .. } | Error::Busy)
@@ -266,12 +273,17 @@ impl Volume {
         let done = |()| Outcome::Done;
         self.tree.check_spares_snapshots(&waiter.operation)?;
         self.check_room_for_versions(&waiter.operation)?;
+        if let Some((inode, _)) = waiter.truncate_under_pages() {
+            self.admit_truncate(waiter, inode)?;
+        }
+        self.check_not_executed(waiter)?;
         self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
             Operation::Release
             | Operation::ReportSize { .. }
             | Operation::ConfirmLocks { .. }
             | Operation::ConfirmSize { .. }
+            | Operation::ReportOpens { .. }
             | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.context(), *parent, name, *want);
@@ -351,16 +363,11 @@ impl Volume {
                 return self.set_writer(client, inode, is_writer, report).map(|()| Reply::Done);
             }
             &Operation::CheckReadersWait { inode, has_dropped_pages } => {
-                if has_dropped_pages {
-                    self.waiters.note_dropped_pages(inode, client);
-                }
-                return Ok(if !self.do_readers_wait(client, inode) {
-                    Reply::StillRead
-                } else if self.has_other_mapper(client, inode) {
-                    Reply::StillMapped
-                } else {
-                    Reply::Done
-                });
+                return Ok(self.check_readers_wait(client, inode, has_dropped_pages));
+            }
+            &Operation::Open { inode, purpose } => {
+                self.open(waiter, inode, purpose)?;
+                return self.acquire(waiter.context(), inode, Want::Name).map(reply);
             }
             Operation::AwaitFence { inode } => {
                 return self.await_fence(*inode, Some(client)).map(|()| Reply::Done);
@@ -460,17 +467,11 @@ impl Volume {
             (Operation::Remove { parent, renew_parent: true, .. }, _) => {
                 Ok(self.acquire(waiter.context(), *parent, Want::Name).map_or(Reply::Done, reply))
             }
-            (Operation::SetAttributes { inode, changes }, _) => {
-                let want = if changes.then_own { Want::WriteBack } else { Want::Status };
-                match self.acquire(waiter.context(), *inode, want) {
-                    // The change has been made, so the call must not fail for want of ownership.
-                    Err(AttemptError::Fail(_)) => self.acquire(waiter.context(), *inode, Want::Status),
-                    outcome => outcome,
-                }
-                .map(|info| {
-                    let has_passed_no_stores = changes.then_own && !self.waiters.is_any_for_stores(*inode);
-                    reply(InodeInfo { has_passed_no_stores, ..info })
-                })
+            (&Operation::SetAttributes { inode, changes }, _) if changes.then_own => {
+                self.own_after_truncate(waiter, inode).map(reply)
+            }
+            (Operation::SetAttributes { inode, .. }, _) => {
+                self.acquire(waiter.context(), *inode, Want::Status).map(reply)
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
                 // A writer that was fenced since must not learn of chunks on chains that have no fence.

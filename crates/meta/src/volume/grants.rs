@@ -69,6 +69,7 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
+            Want::Read | Want::Cache | Want::Map if self.is_kept_by_truncate(inode, client) => None,
             _ => Some(self.wanted_mode(context, inode, want)?),
         };
         let mut info = self.grant(client, inode, mode);
@@ -257,6 +258,7 @@ impl Volume {
         let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
             && !hold.mode_recalled
             && !self.waiters.is_blocked(inode)
+            && self.leases.holders_of(inode, Right::Stores).next().is_none()
             && !self.barrier_withholds(inode, Want::Cache)
             && !self.tree.is_being_written(inode)
             && !self.jobs.is_busy(inode)
@@ -290,6 +292,7 @@ impl Volume {
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
         } else if (self.waiters.is_blocked(inode) && want != Want::WriteBack)
+            || self.waiters.truncate_under_pages(inode).is_some()
             || self.barrier_withholds(inode, want)
         {
             return Err(AttemptError::Wait(inode));
@@ -314,7 +317,7 @@ impl Volume {
             return Ok(LeaseMode::SharedRead);
         }
         self.record_conflict(inode, client, &[Right::Owned]);
-        self.recall(inode, &[Right::Owned], None)?;
+        self.recall(inode, &[Right::Owned, Right::Stores], None)?;
         self.repair(inode, Taint::Suspect)?;
         // The copy will replace a chunk, and a reader would keep the old one in its layout.
         if self.jobs.generation_of_copy(inode).is_some() {
@@ -331,7 +334,7 @@ impl Volume {
     fn caching_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<LeaseMode> {
         self.record_conflict(inode, client, &[Right::Owned]);
         let drained = self.drain_backlog(inode);
-        self.recall(inode, &[Right::SharedWrite, Right::Owned], None).and(drained)?;
+        self.recall(inode, &[Right::SharedWrite, Right::Owned, Right::Stores], None).and(drained)?;
         self.repair(inode, Taint::Suspect)?;
         if self.jobs.is_busy(inode) {
             return Err(self.waiters.block(inode));
@@ -414,6 +417,7 @@ impl Volume {
             is_followed: self.is_followed(inode, client),
             has_dirty_tail: stored.record.is_restored(),
             has_passed_no_stores: false,
+            is_executed: self.is_executed(inode),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{DIRECTORY_LEASE, LeaseMode, Notice, Recall, Release, Serial, Timestamp};
 
 use super::access::is_guest;
@@ -22,6 +22,8 @@ pub enum Right {
     SharedRead,
     SharedWrite,
     Owned,
+    /// Comes with a `Cached` lease that was `Owned`, until the [stores](super::stores) of that time have been written back.
+    Stores,
     /// The client has a descriptor that appends. This is never recalled.
     Appender,
     /// The client has the file open for writing. This is never recalled.
@@ -57,6 +59,11 @@ pub struct Hold {
     pub mode: LeaseMode,
     pub mode_granted: Serial,
     pub mode_recalled: bool,
+    /// That recall lets the owner keep `Cached`.
+    pub may_stay_cached: bool,
+    pub owes_stores: bool,
+    /// The latest ownership that the reply to a truncate under modified pages has granted.
+    pub epoch_of_truncate: Option<Epoch>,
     /// The serial of the last inode info sent. A release that has not seen that info cannot end the hold.
     pub described: Serial,
     /// When a directory's mode runs out.
@@ -74,20 +81,25 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// Keeps no lease but a write mode. Notices are dropped with the expiry, so nothing is outstanding.
-    pub fn expire(&mut self) {
-        let mode = if self.mode.epoch().is_some() { self.mode } else { LeaseMode::None };
-        *self = Self { mode, is_new_owner: self.is_new_owner, ..Self::default() };
+    /// Keeps no lease but a write mode, or the mode that `may_have_stores`. Either goes to the first client that wants it.
+    /// Notices are dropped with the expiry, so nothing is outstanding.
+    pub fn expire(&mut self, may_have_stores: bool) {
+        let mode = if self.mode.epoch().is_some() || may_have_stores { self.mode } else { LeaseMode::None };
+        let mode_granted = if mode == LeaseMode::Cached { self.mode_granted } else { Serial::default() };
+        let Self { owes_stores, is_new_owner, .. } = *self;
+        *self = Self { mode, mode_granted, owes_stores, is_new_owner, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {
         (self.mode, self.mode_recalled, self.query) = (LeaseMode::None, false, None);
+        self.owes_stores = false;
     }
 
     pub fn rights(&self) -> Rights {
         [
             self.names.held.then_some(Right::Names),
             Right::of(self.mode),
+            (self.owes_stores && self.mode == LeaseMode::Cached).then_some(Right::Stores),
             self.is_appender.then_some(Right::Appender),
             self.is_writer.then_some(Right::Writer),
         ]
@@ -173,6 +185,7 @@ impl Volume {
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
         self.leases.remove(inode, client);
         self.drop_from_followers(inode, client);
+        self.drop_from_execution(inode, client);
         self.session(client).held.remove(&inode);
         self.queue_if_unused(inode);
     }
@@ -189,11 +202,11 @@ impl Volume {
         rights: &[Right],
         may_keep: impl Fn(Right, ClientId) -> bool,
     ) -> Attempt {
-        let mut clear = true;
+        let (mut clear, is_for_readers) = (true, !rights.contains(&Right::Cached));
         for &right in rights {
             let mut right_clear = !self.may_be_unreclaimed(inode, right);
             for client in self.leases.holders_of(inode, right).collect::<Vec<_>>() {
-                right_clear &= may_keep(right, client) || self.take(inode, right, client);
+                right_clear &= may_keep(right, client) || self.take(inode, right, client, is_for_readers);
             }
             if right == Right::Names || right == Right::Cached && self.tree.is_directory(inode) {
                 self.contention.record_need(inode, right);
@@ -209,19 +222,31 @@ impl Volume {
     }
 
     /// Returns whether the right is gone. Otherwise it has been recalled.
-    fn take(&mut self, inode: InodeId, right: Right, client: ClientId) -> bool {
+    fn take(&mut self, inode: InodeId, right: Right, client: ClientId, is_for_readers: bool) -> bool {
         let run_out = self.tree.is_directory(inode)
             && self.leases.get(inode, client).is_some_and(|hold| hold.until <= self.now.moment);
-        // An expired session has nothing left but write modes.
+        // An expired session has no names leases left.
         if right != Right::Names && (run_out || self.tree.is_expired(client)) {
             self.take_mode(inode, client, true);
             return true;
         }
-        self.send_recall(inode, client, right == Right::Names, right != Right::Names);
+        let may_stay_cached = is_for_readers && right == Right::Owned;
+        self.notify_of_recall(inode, client, right == Right::Names, right != Right::Names, may_stay_cached);
         false
     }
 
     pub(super) fn send_recall(&mut self, inode: InodeId, client: ClientId, names: bool, mode: bool) {
+        self.notify_of_recall(inode, client, names, mode, false);
+    }
+
+    fn notify_of_recall(
+        &mut self,
+        inode: InodeId,
+        client: ClientId,
+        names: bool,
+        mode: bool,
+        may_stay_cached: bool,
+    ) {
         let hold = *self.leases.get(inode, client).expect("only holders are recalled");
         let (names, mode) = (names && !hold.names.recalled, mode && !hold.mode_recalled);
         if !names && !mode {
@@ -229,7 +254,9 @@ impl Volume {
         }
         self.edit_hold(inode, client, |hold| {
             hold.names.recalled |= names;
-            hold.mode_recalled |= mode;
+            if mode {
+                (hold.mode_recalled, hold.may_stay_cached) = (true, may_stay_cached);
+            }
         });
         if is_guest(client) {
             let now = self.now.moment;
@@ -240,38 +267,24 @@ impl Volume {
         let owned = mode && matches!(hold.mode, LeaseMode::Owned(_));
         let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };
         let serial = self.next_serial();
-        self.notify(client, gate, Notice::Recall(Recall { inode, serial, names, mode, unlinked: false }));
+        let recall = Recall { inode, serial, names, mode, unlinked: false, may_stay_cached };
+        self.notify(client, gate, Notice::Recall(recall));
     }
 
     pub(super) fn tell_unlinked(&mut self, inode: InodeId, client: ClientId) {
-        let recall = Recall { inode, serial: self.next_serial(), names: false, mode: false, unlinked: true };
+        let recall = Recall {
+            inode,
+            serial: self.next_serial(),
+            names: false,
+            mode: false,
+            unlinked: true,
+            may_stay_cached: false,
+        };
         self.notify(client, Gate::default(), Notice::Recall(recall));
     }
 
-    /// Whether nobody can read the file before `client` has had the ownership that it wants for its stores. New readers
-    /// queue behind that request, so only the holders of leases matter.
-    pub(super) fn do_readers_wait(&self, client: ClientId, inode: InodeId) -> bool {
-        let storing = self.waiters.with_stores(inode);
-        let is_unused = |&right: &Right| {
-            // The client may have missed its grant of ownership, and so still be under its cached lease.
-            let is_stopped = |holder| {
-                (right == Right::Cached && storing.contains(&holder))
-                    || (right == Right::Owned && holder == client)
-            };
-            !self.may_be_unreclaimed(inode, right) && self.leases.holders_of(inode, right).all(is_stopped)
-        };
-        storing.contains(&client) && Right::MODES.iter().all(is_unused)
-    }
-
-    /// Whether a client other than `client` may still have pages of the file under a cached lease.
-    pub(super) fn has_other_mapper(&self, client: ClientId, inode: InodeId) -> bool {
-        let waiting = self.waiters.on(inode).unwrap_or_default();
-        let has_dropped = |holder| waiting.iter().any(|it| it.client == holder && it.has_dropped_pages);
-        self.leases.holders_of(inode, Right::Cached).any(|holder| holder != client && !has_dropped(holder))
-    }
-
     /// Whether a session that has not come back since the failover may hold the right.
-    fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
+    pub(super) fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
         if !self.sessions.is_any_unreclaimed() || inode >= self.first_own_inode {
             return false;
         }
@@ -282,7 +295,7 @@ impl Volume {
             Right::Cached => !self.tree.is_being_written(inode),
             Right::SharedRead => !self.tree.is_directory(inode),
             Right::Names => true,
-            Right::SharedWrite | Right::Owned | Right::Appender | Right::Writer => false,
+            Right::SharedWrite | Right::Owned | Right::Stores | Right::Appender | Right::Writer => false,
         }
     }
 }

@@ -23,6 +23,7 @@
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
+//! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
@@ -36,6 +37,7 @@ mod calls;
 mod capacity;
 mod contention;
 mod direct_appends;
+mod executions;
 mod followers;
 mod gaps;
 mod garbage;
@@ -52,6 +54,7 @@ mod quota;
 mod range_leases;
 mod sessions;
 mod snapshots;
+mod stores;
 mod syncs;
 mod takeovers;
 #[cfg(test)]
@@ -204,6 +207,7 @@ pub struct Volume {
     leases: Leases,
     contention: Contention,
     followers: BTreeMap<InodeId, followers::Followers>,
+    executions: BTreeMap<InodeId, executions::Execution>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
     /// For those that are in use beside an expired writer: when that writer loses its lease.
@@ -247,6 +251,7 @@ impl Volume {
             leases: Leases::default(),
             contention: Contention::default(),
             followers: BTreeMap::new(),
+            executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),

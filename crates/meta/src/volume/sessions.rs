@@ -72,6 +72,8 @@ pub struct Session {
     pub credentials: Option<CredentialsId>,
     /// The highest format level that the client knows.
     pub newest_level: FormatLevel,
+    /// It has taken over from the previous release, which gives its leases back before it has found its stores.
+    pub(super) has_older_predecessor: bool,
     poll: Option<(Ticket, Moment)>,
     /// The silence that earlier leaders had counted before `last_heard`.
     inherited_silence: Duration,
@@ -342,6 +344,7 @@ impl Volume {
             .collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
         let unlocked = locked.filter(|&inode| !self.tree.has_locks(inode, client)).collect();
+        let mut overtaken = Vec::from_iter(claims.iter().filter(|it| it.may_have_stores).map(|it| it.inode));
         if claiming {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, has_read_leases));
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
@@ -355,7 +358,9 @@ impl Volume {
                 self.stop_awaiting(client);
             }
         }
-        Ok(Joined { join_serial, expired, lost, unlocked })
+        let is_unknown = self.session(client).has_older_predecessor && !expired;
+        overtaken.retain(|&inode| !is_unknown && !self.may_have_stores(inode, client));
+        Ok(Joined { join_serial, expired, lost, unlocked, overtaken })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has received the answer to its
@@ -548,8 +553,13 @@ impl Volume {
             return;
         }
         let valid = has_read_leases && self.is_claim_valid(client, &claim);
+        let kept = self.hold_or_default(claim.inode, client);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
+            // It was kept only in case the client has stores.
+            if hold.mode == LeaseMode::Cached && !(valid && claim.mode == LeaseMode::Cached) {
+                hold.end_mode();
+            }
             if valid && claim.names {
                 (hold.names.held, hold.names.granted) = (true, claim.serial);
             }
@@ -561,6 +571,8 @@ impl Volume {
             }
         });
         self.reclaim_descriptors(client, claim);
+        self.reclaim_stores(client, claim, kept, has_read_leases);
+        self.reclaim_execution(client, claim, has_read_leases);
         if self
             .leases
             .get(claim.inode, client)
@@ -617,7 +629,9 @@ impl Volume {
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             self.touch_if_leased(inode, |_, holder| holder == client);
-            self.edit_hold(inode, client, |hold| hold.expire());
+            let may_have_stores = self.may_have_stores(inode, client);
+            self.edit_hold(inode, client, |hold| hold.expire(may_have_stores));
+            self.drop_from_execution(inode, client);
             self.drop_from_followers(inode, client);
             self.unshare_if_used_without(inode, client);
         }

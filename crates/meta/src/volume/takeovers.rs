@@ -39,7 +39,7 @@ impl ReplacedClients {
 impl Volume {
     /// Ends the session of a process that has exited. Its leases end, and the files that it was writing are
     /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
-    /// the ones that it needs.
+    /// the ones that it needs. Until then it also keeps writers out of the files that may have [stores](super::stores).
     pub(super) fn take_over(&mut self, predecessor: ClientId, successor: ClientId) {
         // The successor has open files to claim even if the predecessor's session has ended already.
         self.session(successor).joining.get_or_insert_default();
@@ -53,6 +53,7 @@ impl Volume {
                 hold.is_writer |= old.is_writer;
             });
             self.move_following(inode, predecessor, successor);
+            self.move_execution(inode, predecessor, successor);
         }
         self.move_locks(predecessor, successor);
         // This leader does not know which unlinked files the predecessor had open.
@@ -62,6 +63,6 @@ impl Volume {
         if self.sessions.with_unknown_holds.contains(&predecessor) {
             self.sessions.with_unknown_holds.insert(successor);
         }
-        self.end_session(predecessor);
+        self.end_session_keeping_stores(predecessor, successor);
     }
 }

@@ -40,10 +40,14 @@ impl Waiter {
 
     /// Such a call goes ahead of all others.
     fn is_for_stores(&self) -> bool {
+        is_for_stores(&self.operation)
+    }
+
+    /// The file and its new size, if the caller cannot drop its pages until it has the answer.
+    pub fn truncate_under_pages(&self) -> Option<(InodeId, Option<u64>)> {
         match self.operation {
-            Operation::Acquire { want, .. } => want == Want::WriteBack,
-            Operation::SetAttributes { changes, .. } => changes.then_own,
-            _ => false,
+            Operation::SetAttributes { inode, changes } if changes.then_own => Some((inode, changes.size)),
+            _ => None,
         }
     }
 
@@ -74,6 +78,15 @@ impl Waiter {
     }
 }
 
+/// Whether the call has released a lease under which there are [stores](super::stores) still to be written back.
+pub fn is_for_stores(operation: &Operation) -> bool {
+    match operation {
+        Operation::Acquire { want, .. } => *want == Want::WriteBack,
+        Operation::SetAttributes { changes, .. } => changes.then_own,
+        _ => false,
+    }
+}
+
 /// The parked calls of a volume, by inode.
 #[derive(Debug, Default)]
 pub struct Waiters {
@@ -89,8 +102,8 @@ pub struct Waiters {
     blocked: BTreeSet<InodeId>,
     /// The file that the present attempt has blocked last.
     pub last_blocked: Option<InodeId>,
-    /// How many calls for stores have been unparked, and have yet to be attempted again.
-    unparked_for_stores: usize,
+    /// The clients whose calls for stores have been unparked, and have yet to be attempted again, the last first.
+    unparked_for_stores: Vec<ClientId>,
 }
 
 impl Waiters {
@@ -115,7 +128,10 @@ impl Waiters {
         let parked = self.parked.entry(inode).or_default();
         if waiter.is_for_stores() {
             self.blocked.insert(inode);
-            parked.insert(parked.partition_point(Waiter::is_for_stores), waiter);
+            let is_truncate = |call: &Waiter| call.truncate_under_pages().is_some();
+            let is_ahead =
+                |other: &Waiter| is_truncate(other) || (other.is_for_stores() && !is_truncate(&waiter));
+            parked.insert(parked.partition_point(is_ahead), waiter);
         } else {
             parked.push(waiter);
         }
@@ -127,10 +143,15 @@ impl Waiters {
         first.filter(|it| matches!(it.operation, Operation::Acquire { .. })).map(|it| it.client).collect()
     }
 
-    /// Whether a call other than the one that is being attempted may be waiting to bring stores to the file.
-    pub fn is_any_for_stores(&self, inode: InodeId) -> bool {
-        self.unparked_for_stores > 0
-            || self.on(inode).and_then(<[_]>::first).is_some_and(Waiter::is_for_stores)
+    /// The clients whose calls, other than the one that is being attempted, wait to bring stores to the file.
+    pub fn all_with_stores(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        let parked = self.on(inode).into_iter().flatten().take_while(|it| it.is_for_stores());
+        parked.map(|it| it.client).chain(self.unparked_for_stores.iter().copied())
+    }
+
+    /// The first truncate under modified pages that waits for the file. It goes ahead even of other hosts' stores.
+    pub fn truncate_under_pages(&self, inode: InodeId) -> Option<&Waiter> {
+        self.on(inode)?.first().filter(|first| first.truncate_under_pages().is_some())
     }
 
     pub fn note_dropped_pages(&mut self, inode: InodeId, client: ClientId) {
@@ -141,13 +162,14 @@ impl Waiters {
     /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].
     pub fn unpark(&mut self, inode: InodeId) -> Vec<Waiter> {
         let unparked = self.parked.remove(&inode).unwrap_or_default();
-        self.unparked_for_stores += unparked.partition_point(Waiter::is_for_stores);
+        let for_stores = &unparked[..unparked.partition_point(Waiter::is_for_stores)];
+        self.unparked_for_stores.extend(for_stores.iter().rev().map(|it| it.client));
         unparked
     }
 
     pub fn uncount(&mut self, waiter: &Waiter) {
         self.bulk_bytes -= waiter.bulk_bytes();
-        self.unparked_for_stores -= usize::from(waiter.is_for_stores());
+        self.unparked_for_stores.pop_if(|_| waiter.is_for_stores());
         if let Some((_, wanted)) = waiter.awaited_lock() {
             self.awaited_locks.remove(&(waiter.client, wanted.lock.owner, waiter.sequence));
         }

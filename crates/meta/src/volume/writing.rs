@@ -238,7 +238,10 @@ impl Volume {
             }
             AfterCommit::Cache => {
                 self.remove_writer(inode, client, false);
-                self.edit_hold(inode, client, |hold| (hold.mode, hold.query) = (LeaseMode::Cached, None));
+                self.edit_hold(inode, client, |hold| {
+                    (hold.mode, hold.query, hold.owes_stores) = (LeaseMode::Cached, None, commit.owes_stores);
+                    hold.mode_recalled &= !std::mem::take(&mut hold.may_stay_cached);
+                });
             }
         }
         Ok(())

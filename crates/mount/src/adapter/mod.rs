@@ -14,6 +14,7 @@ mod locks;
 mod moves;
 mod names;
 mod open;
+mod own_files;
 mod owners;
 mod page_reads;
 mod parents;
@@ -25,7 +26,6 @@ mod seeks;
 #[allow(dead_code, reason = "nothing settles yet")]
 mod settle;
 mod snapshots;
-mod splices;
 mod truncate;
 mod write;
 mod write_backs;
@@ -43,10 +43,10 @@ use zerocopy::{Immutable, IntoBytes};
 
 use self::growth::Growth;
 use self::moves::Mover;
+use self::own_files::OwnFiles;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::snapshots::Permits;
-use self::splices::Splices;
 use self::zeroing::{Keeper, SizedCall};
 use crate::calls::Call;
 use crate::fuse::abi::{
@@ -62,12 +62,12 @@ use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
 use crate::kernel::lookup_runs::LookupRuns;
 use crate::kernel::nodes::Nodes;
-use crate::kernel::pinned_pages::{PinnedPages, PinnedRead};
-use crate::kernel::read_buffers::ReplyPermit;
+use crate::kernel::read_buffers::DirectRead;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
 use crate::kernel::turns::Turns;
 use crate::kernel::windows::ReadAheadWindows;
+use crate::kernel::write_backs::WriteBacks;
 use crate::kernel::write_parts::WriteParts;
 use crate::memory::{Memory, ReadData};
 
@@ -101,9 +101,9 @@ pub struct Adapter {
     mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
-    pinned_pages: Arc<PinnedPages>,
+    pub write_backs: WriteBacks,
     kept_pages: KeptPages,
-    splices: Splices,
+    own_files: OwnFiles,
     retrievals: Retrievals,
     pub write_parts: WriteParts,
     lock_waiters: AtomicUsize,
@@ -117,7 +117,7 @@ pub struct Adapter {
 /// The body of a successful reply.
 pub enum Answer {
     Small(Vec<u8>),
-    Read { filled: ReadData, _permit: Option<ReplyPermit>, _pinned: Option<PinnedRead> },
+    Read { filled: ReadData, _listed: Option<DirectRead> },
 }
 
 impl Answer {
@@ -141,10 +141,8 @@ impl Adapter {
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
         let files = Arc::new(Files::restore(device.clone(), &records)?);
-        let (notified, held_up, evicting) = (files.clone(), files.clone(), files.clone());
+        let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
-        client.on_held_up_drop(move |inode| held_up.drop_usable_pages(inode));
-        let holding = files.clone();
         client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
@@ -173,9 +171,9 @@ impl Adapter {
             settles: Arc::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
-            pinned_pages: Arc::default(),
+            write_backs: WriteBacks::default(),
             kept_pages: KeptPages::default(),
-            splices: Splices::default(),
+            own_files: OwnFiles::default(),
             retrievals: Retrievals::default(),
             write_parts: WriteParts::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -202,7 +200,7 @@ impl Adapter {
         if request.header.opcode == opcode::NOTIFY_REPLY {
             return self.retrievals.deliver(request).map(|()| None);
         }
-        if let Some(answer) = self.answer_splice(&request) {
+        if let Some(answer) = self.answer_for_own_file(&request) {
             return Ok(Some(Answer::Small(answer)));
         }
         if let Some(answer) = self.settles.serve(request.header) {
@@ -233,6 +231,9 @@ impl Adapter {
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         let inode = InodeId(header.node);
+        if matches!(header.opcode, opcode::FSYNC | opcode::FLUSH | opcode::RELEASE) {
+            self.own_files.close(inode, header.opcode == opcode::FSYNC);
+        }
         match header.opcode {
             // The kernel has written back the stores to this node's pages, but not those to an alias's.
             opcode::FSYNC | opcode::FLUSH => {
@@ -445,7 +446,7 @@ fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
     })
 }
 
-fn is_write_back(write: &TransferIn) -> bool {
+pub fn is_write_back(write: &TransferIn) -> bool {
     write.transfer_flags & WRITE_CACHE != 0
 }
 

@@ -8,6 +8,9 @@ use super::{Adapter, ToErrno};
 use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
 use crate::kernel::kept_pages::Check;
 
+/// The kernel adds this to the flags of the `open` in `execve`. That file stays open for as long as the program runs.
+const FMODE_EXEC: i32 = 0x20;
+
 /// Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages before the `open` returns.
 ///
 /// `FOPEN_PARALLEL_DIRECT_WRITES` is left out on purpose. With it, `mmap` waits for the writes in progress while it holds
@@ -34,7 +37,10 @@ impl Adapter {
     }
 
     pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
-        let handle = self.client.open(inode, self.open_options(request.flags)).errno()?;
+        let handle = match request.flags & FMODE_EXEC {
+            0 => self.client.open(inode, self.open_options(request.flags)).errno()?,
+            _ => self.client.open_to_execute(inode).errno()?,
+        };
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.client
                 .clear_set_id_bits(inode)

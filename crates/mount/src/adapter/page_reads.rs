@@ -41,7 +41,7 @@ impl Adapter {
         let has_dropped = self.device.watch_drops(node);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
-        let mut lease = self.client.page_lease(handle, length).errno()?;
+        let mut lease = self.client.page_lease(handle).errno()?;
         let filled = loop {
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
             let filled = self.files.read_pages(inode, node, bytes.clone(), &interrupt, || {

@@ -6,9 +6,7 @@ use rustix::io::{Errno, Result};
 use super::{Adapter, Answer, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, InHeader, TransferIn};
-use crate::fuse::caller;
 use crate::fuse::caller_memory::CallerMemory;
-use crate::kernel::read_buffers::BufferDropped;
 use crate::memory::{Memory, ReadData};
 
 impl Adapter {
@@ -20,28 +18,20 @@ impl Adapter {
         call: &mut Call,
         memory: &Memory,
     ) -> Result<Answer> {
-        let (buffers, thread) = (&self.files.read_buffers, header.pid);
-        let arrived_at = buffers.clock();
         if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
             let filled = self.read(node, header, request, call, memory)?;
-            return Ok(Answer::Read { filled, _permit: None, _pinned: None });
+            return Ok(Answer::Read { filled, _listed: None });
         }
         self.growth.follow(InodeId(header.node), Handle(request.handle));
         self.write_back_aliases(node, &request);
-        let pinned = self.pinned_pages.begin_read(header, request.size as usize);
+        let mut listed = self.files.read_buffers.begin(header);
         let filled = self.read(node, header, request, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
-        let find = move || CallerMemory::new(thread).mapped_buffer(header.node, bytes);
-        let _permit = if caller::is_in_other_namespace(thread) {
-            None
-        } else {
-            let inspect = || self.inspections.run(header, find);
-            buffers.admit(thread, arrived_at, inspect).map_err(|BufferDropped| Errno::INTR)?
-        };
-        if !pinned.may_reply(&filled.parts) {
+        let find = move || CallerMemory::new(header.pid).mapped_buffer(header.node, bytes);
+        if !listed.may_reply(|| self.inspections.run(header, find)) {
             return Err(Errno::INTR);
         }
-        Ok(Answer::Read { filled, _permit, _pinned: Some(pinned) })
+        Ok(Answer::Read { filled, _listed: Some(listed) })
     }
 
     /// Call before a direct read.

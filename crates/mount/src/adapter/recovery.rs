@@ -47,7 +47,7 @@ impl Adapter {
 
     /// Call when requests stop being received for a handover, and when it is called off.
     pub fn set_quiescing(&self, is_quiescing: bool) {
-        self.splices.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
+        self.own_files.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
         self.growth.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
     }
 

@@ -1,18 +1,23 @@
 //! The kernel's write-backs of mapped pages.
 
+use std::time::{Duration, Instant};
+
 use catena_client::{Handle, InodeId};
 use rustix::io::Result;
+use rustix::param::page_size;
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller_memory::CallerMemory;
-use crate::fuse::{caller, is_linux_at_least};
+use crate::fuse::is_linux_at_least;
 use crate::kernel::baselines;
 use crate::kernel::kept_pages::{Check, PIPE_BYTES};
-use crate::kernel::pinned_pages::Unchanged;
+use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
 
-/// From this version on, a page stays in the cache until its write-back has been answered.
-const KEEPS_PAGES_IN_WRITE_BACK: (u32, u32) = (6, 16);
+/// A read for which a write-back has been held this long is refused. It is longer than a chain's failover.
+const MAX_HOLD: Duration = Duration::from_secs(5);
+/// The same if the read has no lease, and so may be waiting for this very drop.
+const MAX_HOLD_FOR_LEASE: Duration = Duration::from_secs(1);
 
 impl Adapter {
     /// Writes the bytes that mappings have changed in `pages`, and no others.
@@ -20,74 +25,55 @@ impl Adapter {
         let inode = self.nodes.inode(node);
         self.files.read_buffers.note_write_back();
         self.kept_pages.note_write_back(inode, node, offset..offset.saturating_add(pages.len() as u64));
-        let known = self.baselines.of(inode, node, offset, pages.len());
-        let unchanged = baselines::find_unchanged(&known, pages, &self.pinned_pages.read_ends());
-        let filled = self.hold_for_reads(inode, node, offset, pages, unchanged);
-        let pages = filled.as_deref().unwrap_or(pages);
+        let (known, mut pages) = (self.baselines.of(inode, node, offset, pages.len()), pages.to_vec());
+        // A pin leaves a page unchanged, and ordinary stores seldom do.
+        let may_be_pinned = baselines::has_unchanged_page(&known, &pages);
+        // A drop writes back one page at a time.
+        if pages.len() <= page_size() && self.hold_for_reads(inode) {
+            self.retrievals.refresh(&self.device, node, offset, &mut pages, |it| self.own_files.wait(&it));
+        }
         if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-            // Ordinary stores seldom leave a page unchanged, and so seldom pay for this.
             let mut pieces = pages.chunks(PIPE_BYTES).zip((offset..).step_by(PIPE_BYTES));
             pieces.try_for_each(|(piece, offset)| {
-                self.keep_pages(node, offset, piece, unchanged.is_any)?;
+                self.keep_pages(node, offset, piece, may_be_pinned)?;
                 self.check_kept_pages(Check::Surplus);
                 Some(())
             });
         }
-        let stored = pages.to_vec();
-        let merge =
-            move |present: &mut [u8], has_rivals| baselines::merge(&known, &stored, present, has_rivals);
+        let pages = bytes::Bytes::from(pages);
+        let stored = pages.clone();
+        let merge = move |present: &mut [u8], rivals| baselines::merge(&known, &stored, present, rivals);
         self.client.write_back(handle, offset, pages.len(), Box::new(merge)).errno()?;
-        self.baselines.record(inode, node, offset, pages);
+        self.baselines.record(inode, node, offset, &pages);
         Ok(())
     }
 
-    /// Lets the reads that may have [pinned](crate::kernel::pinned_pages) these pages fill them. Returns their new bytes
-    /// if one has.
-    fn hold_for_reads(
-        &self,
-        inode: InodeId,
-        node: u64,
-        offset: u64,
-        pages: &[u8],
-        unchanged: Unchanged,
-    ) -> Option<Vec<u8>> {
-        let hold = self.pinned_pages.hold(inode, unchanged)?;
-        if !is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-            return None;
+    /// Waits for the reads that [may have pinned](crate::kernel::read_buffers) a page of the file.
+    fn hold_for_reads(&self, inode: InodeId) -> bool {
+        let began = Instant::now();
+        let is_at_risk = |read: InHeader| {
+            self.inspections.run(read, move || CallerMemory::new(read.pid).may_fill_unseen(inode.0))
+                != Some(false)
+        };
+        self.files.read_buffers.hold(inode, is_at_risk, |read| {
+            let limit =
+                if self.client.may_read_at_once(InodeId(read.node)) { MAX_HOLD } else { MAX_HOLD_FOR_LEASE };
+            began.elapsed() < limit && self.client.has_current_pages(inode)
+        })
+    }
+
+    /// See [`crate::kernel::write_backs::WriteBacks::await_all`].
+    pub fn await_write_backs(&self, inode: InodeId, await_queue: impl Fn()) {
+        if self.client.is_open_for_writing(inode) {
+            self.write_backs.await_all(&self.nodes.all(inode), await_queue);
         }
-        // A read sends its request only once it has pinned all of its buffer, for which it may need more pages.
-        let has_admitted = unchanged.is_any && self.client.finish_page_reads(inode);
-        hold.await_reads(
-            |read| self.may_fill_unseen(read, inode),
-            |source| self.client.may_read_at_once(source),
-            || self.client.has_current_pages(inode),
-        );
-        let mut filled = pages.to_vec();
-        self.retrievals.refresh(&self.device, node, offset, &mut filled);
-        if filled == pages {
-            hold.note_needless();
-            return None;
-        }
-        if has_admitted {
-            // The reader waits for this page. Afterwards it would pin its next buffer ahead of the drop.
-            self.files.drop_pages_from(node, offset + pages.len() as u64);
-        }
-        Some(filled)
     }
 
     /// Bytes that a read has put into a dropped page count as dropped writes.
     pub(super) fn check_kept_pages(&self, check: Check) {
-        if let Check::File(inode) | Check::ClosedFile(inode) = check {
-            self.splices.close(inode);
-        }
         let is_absent = |node, offset| {
-            self.retrievals.is_absent(&self.device, node, offset, |answer| self.splices.wait(&answer))
+            self.retrievals.is_absent(&self.device, node, offset, |it| self.own_files.wait(&it))
         };
         self.kept_pages.check(check, is_absent, |inode| self.client.record_lost_stores(inode));
-    }
-
-    fn may_fill_unseen(&self, read: InHeader, inode: InodeId) -> bool {
-        let inspect = move || CallerMemory::new(read.pid).may_fill_unseen(inode.0);
-        caller::is_in_other_namespace(read.pid) || self.inspections.run(read, inspect) != Some(false)
     }
 }

@@ -11,10 +11,6 @@ use rustix::io::Result;
 use super::abi::RetrieveIn;
 use super::{Device, Request};
 
-/// A longer request would need memory from the budget for writes, which the write-back that asks may have used up.
-const MAX_BYTES: usize = 64 << 10;
-/// No request is received during a handover.
-const MAX_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The kernel's own requests have even numbers, far below this.
 const FIRST_NUMBER: u64 = 1 << 62;
@@ -24,13 +20,17 @@ const FIRST_NUMBER: u64 = 1 << 62;
 pub struct Retrievals(Mutex<HashMap<u64, SyncSender<Vec<u8>>>>);
 
 impl Retrievals {
-    /// Overwrites `pages` with the node's cached bytes from `offset` on, as far as they can be had.
-    pub fn refresh(&self, device: &Device, node: u64, offset: u64, pages: &mut [u8]) {
-        for (piece, offset) in pages.chunks_mut(MAX_BYTES).zip((offset..).step_by(MAX_BYTES)) {
-            let wait = |answer: Receiver<_>| answer.recv_timeout(MAX_WAIT).ok();
-            let Some(bytes) = self.ask(device, node, offset, piece.len(), wait) else { return };
-            piece.iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
-        }
+    /// Overwrites `page` with the node's cached bytes at `offset`, if they can be had.
+    pub fn refresh(
+        &self,
+        device: &Device,
+        node: u64,
+        offset: u64,
+        page: &mut [u8],
+        wait: impl FnOnce(Receiver<Vec<u8>>) -> Option<Vec<u8>>,
+    ) {
+        let bytes = self.ask(device, node, offset, page.len(), wait).unwrap_or_default();
+        page.iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
     }
 
     /// Whether the kernel certainly lacks the node's page at `offset`.

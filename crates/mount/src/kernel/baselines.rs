@@ -20,12 +20,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_client::InodeId;
+use catena_client::{InodeId, Rivals};
 use catena_types::xxh3::xxh3_64;
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
-use super::pinned_pages::{ReadEnd, Unchanged};
 use super::records::{PAGE_COPIES, PAGE_HASHES, RECENT_PAGE_COPIES, Records, Saved};
 
 /// The longest number that programs store with one instruction.
@@ -48,6 +47,8 @@ const MAX_RECENT_REQUEST_PAGES: usize = 32;
 const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
                        copy that it needs to merge them; raise --mapping-copies-mib";
 const COLLISION: &str = "a mapping and another writer changed the same word at the same time";
+const OVERTAKEN: &str = "another host took the file while this one was out of reach, so the stores that a mapping had not \
+                         synced could have replaced later writes";
 
 /// The baselines of all files.
 pub struct Baselines {
@@ -354,47 +355,42 @@ impl Table {
 /// Applies to `present`, the file's current bytes, the differences between `pages` and their baselines. `present` may
 /// be shorter than `pages`.
 ///
-/// `has_rivals` says that another host may have written since the pages were read. Without rivals, any other change is
-/// a write on this host that raced with the stores, and the two may mix as they would on a local disk.
+/// Without rivals, any other change is a write on this host that raced with the stores, and the two may mix as they
+/// would on a local disk.
 pub fn merge(
     baselines: &[Baseline],
     pages: &[u8],
     present: &mut [u8],
-    has_rivals: bool,
+    rivals: Rivals,
 ) -> Result<(), &'static str> {
     let pairs = pages.chunks(page_size()).zip(present.chunks_mut(page_size()));
     baselines
         .iter()
         .zip(pairs)
-        .try_for_each(|(baseline, (page, present))| baseline.merge(page, present, has_rivals))
+        .try_for_each(|(baseline, (page, present))| baseline.merge(page, present, rivals))
 }
 
-/// Finds the pages that are as the kernel got them, or are so from the end of a read on. `read_ends` has the last bytes
-/// of the latest reads.
-pub fn find_unchanged(baselines: &[Baseline], pages: &[u8], read_ends: &[ReadEnd]) -> Unchanged {
-    let pairs = || baselines.iter().zip(pages.chunks(page_size()));
-    let whole_pages = pairs().filter(|(baseline, page)| baseline.hash == Some(hash_of(page))).count();
-    let is_any =
-        whole_pages > 0 || pairs().any(|(baseline, page)| baseline.is_unchanged_after(page, read_ends));
-    Unchanged { whole_pages, is_any }
+/// Whether some page is as the kernel got it.
+pub fn has_unchanged_page(baselines: &[Baseline], pages: &[u8]) -> bool {
+    baselines
+        .iter()
+        .zip(pages.chunks(page_size()))
+        .any(|(baseline, page)| baseline.hash == Some(hash_of(page)))
 }
 
 impl Baseline {
-    fn is_unchanged_after(&self, page: &[u8], read_ends: &[ReadEnd]) -> bool {
-        let Some(old) = self.page.as_ref().filter(|_| !read_ends.is_empty()) else { return false };
-        let last_changed = page.iter().zip(old.iter()).rposition(|(new, old)| new != old).unwrap_or(0);
-        let length = size_of::<ReadEnd>();
-        let around = last_changed.saturating_sub(length - 1)..(last_changed + length).min(page.len() - 1);
-        page[around].windows(length).any(|bytes| read_ends.iter().any(|end| end == bytes))
-    }
-
-    fn merge(&self, page: &[u8], present: &mut [u8], has_rivals: bool) -> Result<(), &'static str> {
+    fn merge(&self, page: &[u8], present: &mut [u8], rivals: Rivals) -> Result<(), &'static str> {
         let stored = &page[..present.len()];
-        if self.hash == Some(hash_of(present)) {
+        if stored == present || self.hash == Some(hash_of(page)) {
+            return Ok(());
+        } else if rivals == Rivals::LaterWrites {
+            // Such a write may have put the baseline's own bytes there.
+            return Err(OVERTAKEN);
+        } else if self.hash == Some(hash_of(present)) {
             present.copy_from_slice(stored);
-        } else if stored != present && self.hash != Some(hash_of(page)) {
+        } else {
             let baseline = &self.page.as_ref().ok_or(NO_COPY)?[..present.len()];
-            if has_rivals && could_mix_values(baseline, stored, present) {
+            if rivals == Rivals::Stores && collides(baseline, stored, present) {
                 return Err(COLLISION);
             }
             for ((&old, &ours), theirs) in baseline.iter().zip(stored).zip(present) {
@@ -405,21 +401,12 @@ impl Baseline {
     }
 }
 
-/// A store that leaves a byte as it was cannot be seen. So the mapping may also have stored to bytes that only the other
-/// writer seems to have changed. That is likely if both changed one word, and possible anywhere in the page if they gave
-/// one byte different values.
-fn could_mix_values(baseline: &[u8], stored: &[u8], present: &[u8]) -> bool {
-    let (mut collides, mut keeps_theirs) = (false, false);
-    for ((old, ours), theirs) in
-        baseline.chunks(WORD_BYTES).zip(stored.chunks(WORD_BYTES)).zip(present.chunks(WORD_BYTES))
-    {
-        let bytes = || old.iter().zip(ours).zip(theirs).map(|((old, ours), theirs)| (old, ours, theirs));
-        let keeps_theirs_here = bytes().any(|(old, ours, theirs)| ours == old && theirs != old);
-        collides |= bytes()
-            .any(|(old, ours, theirs)| ours != old && ours != theirs && (theirs != old || keeps_theirs_here));
-        keeps_theirs |= keeps_theirs_here;
-    }
-    collides && keeps_theirs
+/// Whether both sides have changed one word, to different values. Nothing says which came later. The whole word counts,
+/// because a store that leaves a byte as it was cannot be seen.
+fn collides(baseline: &[u8], stored: &[u8], present: &[u8]) -> bool {
+    let mut words =
+        baseline.chunks(WORD_BYTES).zip(stored.chunks(WORD_BYTES)).zip(present.chunks(WORD_BYTES));
+    words.any(|((old, ours), theirs)| ours != old && theirs != old && ours != theirs)
 }
 
 #[cfg(test)]
@@ -436,7 +423,7 @@ mod tests {
 
     fn write_back(baselines: &Baselines, page: &[u8], present: &[u8]) -> Result<Vec<u8>, &'static str> {
         let mut merged = present.to_vec();
-        merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, false).map(|()| merged)
+        merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, Rivals::None).map(|()| merged)
     }
 
     #[test]
@@ -448,12 +435,24 @@ mod tests {
         assert_eq!(write_back(&baselines, b"a..a", b".b").unwrap(), b"ab");
         let with_rivals = |page: &[u8], present: &[u8]| {
             let mut merged = present.to_vec();
-            merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, true).map(|()| merged)
+            merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged, Rivals::Stores).map(|()| merged)
         };
         assert_eq!(with_rivals(b"a...", b"bb.."), Err(COLLISION));
         assert_eq!(with_rivals(b"a...", b".b.."), Err(COLLISION));
-        assert_eq!(with_rivals(b"aa..", b".b..").unwrap(), b"aa..");
+        assert_eq!(with_rivals(b"aa..", b".b.."), Err(COLLISION));
         assert_eq!(with_rivals(b"a...\0\0\0\0\0", b"....\0\0\0\0b").unwrap(), b"a...\0\0\0\0b");
+    }
+
+    #[test]
+    fn stores_that_later_writes_have_overtaken_change_nothing() {
+        let baselines = baselines(1);
+        baselines.record(FILE, 7, 0, b"..");
+        let merged = |page: &[u8], mut present: [u8; 2]| {
+            merge(&baselines.of(FILE, 7, 0, 2), page, &mut present, Rivals::LaterWrites).map(|()| present)
+        };
+        assert_eq!(merged(b"a.", *b"b."), Err(OVERTAKEN));
+        assert_eq!(merged(b"a.", *b".."), Err(OVERTAKEN));
+        assert_eq!(merged(b"..", *b"b."), Ok(*b"b."));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Notices a `read` that has filled a page of a mapping after the kernel dropped that page.
 //!
-//! A page that is written back may be [pinned](super::pinned_pages) by a read of which the mount knows nothing. So the page
+//! A page that is written back may be [pinned](super::read_buffers) by a read of which the mount knows nothing. So the page
 //! itself is *kept* in a pipe, where it outlives a drop. Every change to a cached page is written back. So if a kept page has
 //! been dropped, and differs from its last write-back, the file has lost those bytes.
 //!

@@ -83,7 +83,7 @@ mod tests {
     #[test]
     fn only_reads_that_no_thread_can_be_waiting_in_are_ended() {
         let (page, pages) = (0..4096, 4096..12288);
-        let reads = [(7, &page), (0, &page), (7, &page), (7, &page), (0, &page), (0, &page), (8, &pages)];
+        let reads = [(7, &page), (9, &page), (7, &page), (7, &page), (9, &page), (6, &page), (8, &pages)];
         let interrupts = reads.map(|_| Interrupt::default());
         let waiting = reads.into_iter().zip(interrupts.clone());
         let waiting =

@@ -198,7 +198,9 @@ fn a_page_is_written_back_after_a_crash_and_also_merged_after_a_handover() {
         let second = first.crash();
         let write_back = |offset, page: &[u8], present: &[u8]| {
             let mut merged = present.to_vec();
-            merge(&second.baselines.of(FILE, 7, offset, 4), page, &mut merged, false).ok().map(|()| merged)
+            merge(&second.baselines.of(FILE, 7, offset, 4), page, &mut merged, catena_client::Rivals::None)
+                .ok()
+                .map(|()| merged)
         };
         assert_eq!(write_back(offset, b"a...", b"....").unwrap(), b"a...");
         let merged = write_back(offset + page_size() as u64, b"a---", b"-b--");

@@ -199,6 +199,14 @@ pub enum Error {
     /// The answer to [`Want::StatusIfHeard`](super::Want::StatusIfHeard) if a writer's session has expired.
     #[error("a host that writes the file is silent")]
     WriterIsSilent,
+    /// One client executes the file, and another has it open for writing or changes it.
+    #[error("a file cannot be written while it is being executed, on any host")]
+    TextBusy,
+    /// A truncate under modified pages has met another host's stores. Neither can go first.
+    #[error(
+        "this host and another both have unsynced stores to mappings of the file; call msync, and try again"
+    )]
+    StoresInTheWay,
 }
 
 impl Error {
@@ -222,6 +230,7 @@ impl Error {
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
             Self::ByteQuota | Self::FileQuota => libc::EDQUOT,
             Self::WouldBlock => libc::EAGAIN,
+            Self::TextBusy | Self::StoresInTheWay => libc::ETXTBSY,
             Self::Deadlock => libc::EDEADLK,
             Self::TooManyLocks | Self::MayNotLock => libc::ENOLCK,
             Self::ReadOnly | Self::Immutable => libc::EROFS,

@@ -209,7 +209,8 @@ pub struct AttributeChanges {
     /// the answer is [`Error::OwnersChanged`](super::Error::OwnersChanged).
     pub if_owned_by: Option<Owners>,
     /// The caller has pages of the file that it cannot drop before this call returns. So the call goes ahead of the
-    /// others that wait, and its reply grants ownership, as for [`Want::WriteBack`](super::Want::WriteBack).
+    /// others that wait, and its reply grants ownership, as for [`Want::WriteBack`](super::Want::WriteBack). The caller
+    /// uses no lease mode meanwhile. If the call fails, other writers wait until the caller has answered a recall.
     #[serde(default)]
     pub then_own: bool,
 }

@@ -88,6 +88,15 @@ pub enum Want {
     StatusIfHeard,
 }
 
+/// The two uses of an open file that exclude each other, on all hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The file is a running program.
+    Execute,
+    /// The file is open for writing.
+    Write,
+}
+
 /// Which writes may have returned on an owner without being durable. Meta concludes from it what is lost with the owner.
 /// Each variant includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -157,6 +166,10 @@ pub struct InodeInfo {
     /// client's stores, so the owner's bytes are current.
     #[serde(default)]
     pub has_passed_no_stores: bool,
+    /// Some client may be executing the file, so opening it for writing needs an [`Open`](super::Operation::Open). False
+    /// holds until a [`Notice::QueryOpens`] with a higher serial, or until the session expires.
+    #[serde(default)]
+    pub is_executed: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -202,6 +215,16 @@ pub enum Notice {
         /// The size that writes under range leases have reached. Fetching it instead would have them published.
         buffered_size: Option<u64>,
     },
+    /// Another call conflicts with this use of the file. Answer with `ReportOpens`, and send an `Open` before the file is
+    /// next opened for writing. Since protocol version 9.
+    QueryOpens {
+        /// The inode concerned.
+        inode: InodeId,
+        /// Orders this notice among the volume's grants and notices.
+        serial: Serial,
+        /// The use that is in question.
+        purpose: Purpose,
+    },
 }
 
 impl Notice {
@@ -211,6 +234,7 @@ impl Notice {
             Self::Recall(recall) => recall.serial,
             Self::QuerySize { serial, .. }
             | Self::QueryLocks { serial, .. }
+            | Self::QueryOpens { serial, .. }
             | Self::SizeChanged { serial, .. }
             | Self::RecallRange { serial, .. } => *serial,
         }
@@ -233,6 +257,9 @@ pub struct Recall {
     /// The last link is gone. The client should forget the inode as soon as it is not in use, so that its space is
     /// freed. It should do the same when an [`InodeInfo`] shows a link count of zero.
     pub unlinked: bool,
+    /// Only readers want the file. The owner may answer with a `Commit` that keeps `Cached`, and no release.
+    #[serde(default)]
+    pub may_stay_cached: bool,
 }
 
 /// Gives up rights, which the client has stopped using *before* it sends this. Safe to repeat.
@@ -283,4 +310,11 @@ pub struct Claim {
     /// As in a [`Release`].
     #[serde(default)]
     pub writer_report: u64,
+    /// The client's kernel may have stores to the file that it made under an earlier lease. See
+    /// [`Joined::overtaken`](super::Joined::overtaken).
+    #[serde(default)]
+    pub may_have_stores: bool,
+    /// The client may execute the file without asking: see [`Open`](super::Operation::Open).
+    #[serde(default)]
+    pub executes: bool,
 }

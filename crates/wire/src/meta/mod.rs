@@ -270,6 +270,10 @@ pub struct Joined {
     pub lost: Vec<InodeId>,
     /// The inodes in `lost` whose locks are gone. The locks on the other inodes remain.
     pub unlocked: Vec<InodeId>,
+    /// The files claimed with [`Claim::may_have_stores`] that another client may have written since those stores. The
+    /// stores must be dropped. On the other files, writers wait until the client has answered a recall.
+    #[serde(default)]
+    pub overtaken: Vec<InodeId>,
 }
 
 /// Renews the session, and waits for notices.
@@ -792,6 +796,24 @@ pub enum Operation {
         /// Rises with each of a client's reports, which can overtake each other.
         report: u64,
     },
+    /// Fails with [`Error::TextBusy`] if any client has the file open for the other purpose, and is otherwise answered with
+    /// [`Reply::InodeInfo`]. A client may go on executing the file without asking until it reports that it does not.
+    /// Since protocol version 9.
+    Open {
+        /// The file that is being opened.
+        inode: InodeId,
+        /// What for.
+        purpose: Purpose,
+    },
+    /// Answers a [`Notice::QueryOpens`].
+    ReportOpens {
+        /// The inode that the operation applies to.
+        inode: InodeId,
+        /// The serial of the notice.
+        query: Serial,
+        /// The client has the file open for the purpose in the notice, or is opening it.
+        is_open: bool,
+    },
 }
 
 impl Operation {
@@ -831,6 +853,10 @@ pub struct Commit {
     /// ownership ends: the same owner would create them again under the identifiers that are being deleted.
     #[serde(default)]
     pub emptied: Vec<(u64, u64)>,
+    /// With [`AfterCommit::Cache`]: the client's kernel may still have stores from this ownership, so readers must wait for
+    /// the cached lease too.
+    #[serde(default)]
+    pub owes_stores: bool,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.

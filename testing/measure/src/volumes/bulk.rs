@@ -153,6 +153,7 @@ impl Session {
                 discarded,
                 after: AfterCommit::Release,
                 emptied: Vec::new(),
+                owes_stores: false,
             }))
         };
         self.call_all(nodes.iter().map(commit).collect::<Result<Vec<_>>>()?.into_iter())?;

@@ -254,6 +254,7 @@ impl Owner {
             discarded,
             after: then,
             emptied: Vec::new(),
+            owes_stores: false,
         };
         world.trace(format_args!("{commit:?}"));
         world.coverage.hit(Path::OwnerCommit);

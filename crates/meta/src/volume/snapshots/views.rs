@@ -98,6 +98,7 @@ impl Volume {
             is_followed: false,
             has_dirty_tail: false,
             has_passed_no_stores: false,
+            is_executed: false,
             unsynced: Default::default(),
         })
     }

@@ -169,6 +169,8 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
     rig.call(B, acquire(inode, Want::Own)).unwrap();
@@ -282,6 +284,8 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
         is_appender: true,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     let join = |floor| {
         Request::Join(Join {

@@ -51,6 +51,8 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
 }
@@ -101,6 +103,8 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            may_have_stores: false,
+            executes: false,
         }
     }));
     let may_claim = |rig: &mut Rig, file, client| {
@@ -130,6 +134,8 @@ fn bare_claim(inode: InodeId) -> Claim {
         is_appender,
         follows,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     }
 }
 

@@ -43,6 +43,8 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
                     is_appender: false,
                     follows: false,
                     writer_report: 0,
+                    may_have_stores: false,
+                    executes: false,
                 }],
             );
             rig.rejoin(C, vec![]);
@@ -128,6 +130,8 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);
 }

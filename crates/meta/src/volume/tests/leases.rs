@@ -122,6 +122,8 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            may_have_stores: false,
+            executes: false,
         }],
     );
     assert!(joined.expired && joined.lost.is_empty());
@@ -211,6 +213,8 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
     rig.send(A, acquire(inode, Want::WriteSlice));
@@ -408,7 +412,9 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
                 locked: true,
                 is_appender: false,
                 follows: false,
-                writer_report: 0
+                writer_report: 0,
+                may_have_stores: false,
+                executes: false
             }]
         )
         .lost,
@@ -530,7 +536,7 @@ fn a_truncate_is_told_whether_it_has_gone_ahead_of_another_hosts_stores() {
         let inode = rig.make_written("file", CHUNK);
         rig.call(C, acquire(inode, Want::Cache)).unwrap();
         rig.peer(C).behaviour = Behaviour::Manual;
-        let changes = AttributeChanges { size: Some(0), then_own: true, ..AttributeChanges::default() };
+        let changes = AttributeChanges { size: Some(CHUNK), then_own: true, ..AttributeChanges::default() };
         let truncate = rig.send(A, Operation::SetAttributes { inode, changes });
         rig.send(B, acquire(inode, want));
         rig.peer(A).behaviour = Behaviour::Manual;

@@ -134,6 +134,7 @@ fn commit(info: &InodeInfo, size: u64, then: AfterCommit) -> Operation {
         discarded: vec![],
         after: then,
         emptied: Vec::new(),
+        owes_stores: false,
     })
 }
 
@@ -307,7 +308,7 @@ impl Rig {
 
     fn answer_notice(&mut self, client: ClientId, notice: Notice) {
         match notice {
-            Notice::Recall(Recall { inode, serial, names, mode, unlinked }) => {
+            Notice::Recall(Recall { inode, serial, names, mode, unlinked, .. }) => {
                 self.release(
                     client,
                     Release {
@@ -323,6 +324,9 @@ impl Rig {
                 );
             }
             Notice::RecallRange { .. } | Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {}
+            Notice::QueryOpens { inode, serial: query, .. } => {
+                self.send(client, Operation::ReportOpens { inode, query, is_open: false });
+            }
             Notice::QuerySize { inode, serial } => {
                 self.send(client, Operation::ReportSize { inode, query: serial, size_and_time: None });
             }

@@ -83,7 +83,9 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
                 locked: false,
                 is_appender: false,
                 follows: false,
-                writer_report: 0
+                writer_report: 0,
+                may_have_stores: false,
+                executes: false
             }]
         )
         .expired
@@ -142,7 +144,9 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
                 locked: false,
                 is_appender: false,
                 follows: false,
-                writer_report: 0
+                writer_report: 0,
+                may_have_stores: false,
+                executes: false
             }]
         )
         .lost
@@ -192,6 +196,8 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            may_have_stores: false,
+            executes: false,
         },
     )
 }
@@ -270,6 +276,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             discarded: vec![],
             after: AfterCommit::Keep,
             emptied: Vec::new(),
+            owes_stores: false,
         }),
     );
     let batches = rig.volume.seal();
@@ -304,6 +311,8 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            may_have_stores: false,
+            executes: false,
         }],
     );
     rig.release(
@@ -354,6 +363,8 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     }];
     rig.post(Request::Join(Join {
         client: C,
@@ -389,6 +400,8 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            may_have_stores: false,
+            executes: false,
         }],
     );
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));

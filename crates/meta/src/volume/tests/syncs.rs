@@ -213,6 +213,8 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         is_appender: true,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     rig.rejoin(B, vec![claim]);
     rig.rejoin(C, vec![]);

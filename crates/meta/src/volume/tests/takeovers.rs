@@ -36,6 +36,8 @@ fn open(inode: InodeId, locked: bool) -> Claim {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     }
 }
 

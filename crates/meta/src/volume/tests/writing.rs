@@ -54,7 +54,9 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
                 locked: false,
                 is_appender: false,
                 follows: false,
-                writer_report: 0
+                writer_report: 0,
+                may_have_stores: false,
+                executes: false
             }]
         )
         .lost,
@@ -191,6 +193,7 @@ fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
         discarded,
         after: AfterCommit::Cache,
         emptied: Vec::new(),
+        owes_stores: false,
     };
     rig.call(A, Operation::Commit(commit)).unwrap();
 
@@ -307,6 +310,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
             discarded: vec![],
             after: then,
             emptied: Vec::new(),
+            owes_stores: false,
         }),
     )
     .unwrap();

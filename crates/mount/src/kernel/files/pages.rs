@@ -8,7 +8,7 @@ use rustix::io::Result;
 
 use super::Files;
 use crate::fuse::abi::{self, TransferIn};
-use crate::fuse::{drop_usable_pages, with_deadline, with_extensible_deadline};
+use crate::fuse::{drop_usable_pages, with_extensible_deadline};
 use crate::kernel::file::KernelFile;
 
 /// How long a read or a write waits for a drop beside write-backs, which may not be the drop's own.
@@ -142,13 +142,6 @@ impl Files {
         }
     }
 
-    /// As [`Self::drop_pages`], for a node's pages from `offset` on. They are waited for only briefly.
-    pub fn drop_pages_from(&self, node: u64, offset: u64) {
-        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-        let bytes = offset.next_multiple_of(rustix::param::page_size() as u64)..u64::MAX;
-        with_deadline(move || page_reads.drop_other_pages(&device, node, &bytes));
-    }
-
     /// For a drop that waits for the write-back of `held`. It gives up after a second in which no other has been answered, as
     /// when a truncate waits for that one.
     pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
@@ -164,11 +157,6 @@ impl Files {
         }
         // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
         self.go_around(self.nodes_with_pages(inode), &held);
-    }
-
-    /// For a drop that is held up: drops the pages that it has yet to reach.
-    pub fn drop_usable_pages(&self, inode: InodeId) {
-        self.go_around(self.nodes_with_pages(inode), &(0..u64::MAX));
     }
 
     fn go_around(&self, nodes: Vec<u64>, bytes: &Range<u64>) {

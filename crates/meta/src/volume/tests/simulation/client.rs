@@ -401,6 +401,7 @@ impl Client {
                     discarded: vec![],
                     after: then,
                     emptied: Vec::new(),
+                    owes_stores: false,
                 };
                 self.call(vec![], Operation::Commit(commit));
             }
@@ -439,6 +440,7 @@ impl Client {
                     discarded: vec![],
                     after: then,
                     emptied: Vec::new(),
+                    owes_stores: false,
                 }),
             );
         }
@@ -529,6 +531,8 @@ impl Client {
                 is_appender: false,
                 follows: false,
                 writer_report: self.descriptors.report(inode),
+                may_have_stores: false,
+                executes: false,
             })
         };
         let listed = |kept: &PendingAppend| {
@@ -621,7 +625,7 @@ impl Client {
             Notice::QuerySize { inode, serial } => {
                 self.call(vec![], Operation::ReportSize { inode, query: serial, size_and_time: None })
             }
-            Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {
+            Notice::QueryLocks { .. } | Notice::QueryOpens { .. } | Notice::SizeChanged { .. } => {
                 unreachable!("no simulated client is a mount")
             }
             Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),

@@ -220,6 +220,8 @@ fn a_deletion_recalls_the_snapshots_name_even_across_a_failover() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        may_have_stores: false,
+        executes: false,
     };
     assert_eq!(rig.rejoin(B, vec![claim]).lost, []);
     [A, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));

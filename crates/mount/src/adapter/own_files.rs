@@ -1,7 +1,9 @@
-//! Gets hold of the pages that are to be [kept](crate::kernel::kept_pages).
+//! The files that the mount opens through its own mount point, for two effects that no message to the kernel has:
 //!
-//! A thread of the mount opens the file through the mount point, and splices the pages into a pipe. A drop may be waiting for
-//! that, so the thread's requests are answered at once, and without the client.
+//! - `sync_file_range` has modified pages written back, and drops none.
+//! - `splice` gets hold of the pages that are to be [kept](crate::kernel::kept_pages).
+//!
+//! Each file has a thread. A drop or a recall may be waiting for it, so its requests are answered at once, without the client.
 //!
 //! A file that may have [a lease](file_leases) is not opened. Finding that out takes tens of milliseconds, and a drop writes back
 //! one page at a time. So the file stays open for a moment, in which nobody can take such a lease.
@@ -9,7 +11,7 @@
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel, sync_channel};
 use std::time::{Duration, Instant};
 
 use catena_client::{InodeId, Kind};
@@ -29,24 +31,26 @@ const HANDLE: u64 = u64::MAX;
 /// Splices take only this share of the time, after a first burst.
 const TIME_SHARE: u32 = 20;
 const BURST: Duration = Duration::from_millis(500);
-/// A file is not used again after this long without a splice, and its thread closes it after twice as long.
+/// A file is not used again after this long without a job, and its thread closes it after twice as long.
 const MAX_IDLE: Duration = Duration::from_millis(100);
-const MAX_OPEN_FILES: usize = 16;
+const MAX_IDLE_FILES: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_POLLS: u32 = 400;
+const MAX_POLLS: usize = 400;
+const WRITE_AND_WAIT: u32 =
+    libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
 
-/// The threads that splice, and their files.
+/// The open files, and their threads.
 #[derive(Default)]
-pub struct Splices {
-    threads: Arc<Mutex<Vec<Splicer>>>,
+pub struct OwnFiles {
+    threads: Arc<Mutex<Vec<Opener>>>,
     idle: Mutex<Vec<OwnFile>>,
     /// When the splices so far will have had no more than their share of the time.
     paid_at: Mutex<Option<Instant>>,
-    /// No request is received during a handover, so nothing may wait for a splice then.
+    /// No request is received during a handover, so nothing may wait for a job then.
     pub is_quiescing: AtomicBool,
 }
 
-struct Splicer {
+struct Opener {
     thread: u32,
     node: u64,
     /// Its `OPEN` has come here, so the mount point is not covered.
@@ -58,25 +62,39 @@ struct OwnFile {
     inode: InodeId,
     node: u64,
     pipe: Pipe,
-    /// Offsets and lengths.
-    wanted: Sender<(u64, usize)>,
-    spliced: Receiver<Result<usize>>,
+    wanted: Sender<Job>,
+    done: Receiver<Result<usize>>,
     used_at: Instant,
+    has_written_back: bool,
 }
 
-impl Splices {
+enum Job {
+    WriteBack,
+    Splice { offset: u64, length: usize },
+}
+
+impl OwnFiles {
     /// Waits for something that needs a further request to be received. Gives up at a handover.
     pub fn wait<T>(&self, answer: &Receiver<T>) -> Option<T> {
-        let mut polls = (0..MAX_POLLS).take_while(|_| !self.is_quiescing.load(Relaxed));
-        polls.find_map(|_| answer.recv_timeout(POLL_INTERVAL).ok())
+        self.wait_at_most(MAX_POLLS, answer)
     }
 
-    /// Call before answering a sync or a close, after which a program may take a lease or unmount.
-    pub fn close(&self, inode: InodeId) {
-        let closed = Vec::from_iter(self.idle.lock().extract_if(.., |file| file.inode == inode));
-        for OwnFile { wanted, spliced, .. } in closed {
+    fn wait_at_most<T>(&self, polls: usize, answer: &Receiver<T>) -> Option<T> {
+        let polls = (0..polls).take_while(|_| !self.is_quiescing.load(Relaxed));
+        polls
+            .map(|_| answer.recv_timeout(POLL_INTERVAL))
+            .find(|it| !matches!(it, Err(RecvTimeoutError::Timeout)))?
+            .ok()
+    }
+
+    /// Call before answering a sync or a close, after which a program may take a lease or unmount. A sync spares a file that
+    /// other hosts or locks are using.
+    pub fn close(&self, inode: InodeId, is_sync: bool) {
+        let is_meant = |file: &mut OwnFile| file.inode == inode && !(is_sync && file.has_written_back);
+        let closed = Vec::from_iter(self.idle.lock().extract_if(.., is_meant));
+        for OwnFile { wanted, done, .. } in closed {
             drop(wanted);
-            self.wait(&spliced);
+            self.wait(&done);
         }
     }
 
@@ -86,17 +104,21 @@ impl Splices {
         idle.iter().position(|file| file.node == node).map(|index| idle.swap_remove(index))
     }
 
-    fn open(&self, inode: InodeId, node: u64) -> Option<OwnFile> {
-        if self.threads.lock().len() >= MAX_OPEN_FILES {
-            return None;
+    fn leave_idle(&self, file: OwnFile) {
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE_FILES {
+            idle.push(OwnFile { used_at: Instant::now(), ..file });
         }
+    }
+
+    fn open(&self, inode: InodeId, node: u64) -> Option<OwnFile> {
         let (pipe, threads) = (Pipe::new().ok()?, self.threads.clone());
         let (writer, (copying, copied)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
-        let ((wanted, jobs), (finish, spliced)) = (channel(), channel());
+        let ((wanted, jobs), (finish, done)) = (channel::<Job>(), channel());
         let work = move || {
             let outcome = close_descriptors_except(Some(writer));
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            threads.lock().push(Splicer { thread, node, has_opened: false });
+            threads.lock().push(Opener { thread, node, has_opened: false });
             drop(copying);
             let is_ours = || threads.lock().iter().any(|it| it.thread == thread && it.has_opened);
             let outcome = outcome.and_then(|()| {
@@ -105,8 +127,8 @@ impl Splices {
                 }
                 let file = open_by_handle(node, libc::O_RDONLY | libc::O_NONBLOCK)?;
                 is_ours().then_some(()).ok_or(Errno::XDEV)?;
-                while let Ok((offset, length)) = jobs.recv_timeout(2 * MAX_IDLE) {
-                    let _ = finish.send(splice_into(writer, file.as_fd(), offset, length));
+                while let Ok(job) = jobs.recv_timeout(2 * MAX_IDLE) {
+                    let _ = finish.send(job.run(file.as_fd(), writer));
                 }
                 Ok(0)
             });
@@ -116,46 +138,60 @@ impl Splices {
         std::thread::Builder::new().name("splice".into()).spawn(work).ok()?;
         // The pipe must stay open until the thread has its own descriptor for it.
         let _ = copied.recv();
-        Some(OwnFile { inode, node, pipe, wanted, spliced, used_at: Instant::now() })
+        Some(OwnFile { inode, node, pipe, wanted, done, used_at: Instant::now(), has_written_back: false })
     }
 }
 
 impl Adapter {
+    /// Has the kernel write back the file's modified pages, and waits for the answers. Returns false if that cannot be done.
+    pub fn write_back_pages(&self, inode: InodeId) -> bool {
+        let files = &self.own_files;
+        let write_back = |node| {
+            let file = files.take_idle(node).or_else(|| files.open(inode, node))?;
+            let _ = file.wanted.send(Job::WriteBack);
+            files
+                .wait_at_most(usize::MAX, &file.done)?
+                .ok()
+                .map(|_| files.leave_idle(OwnFile { has_written_back: true, ..file }))
+        };
+        self.files.nodes_with_pages(inode).into_iter().try_for_each(write_back).is_some()
+    }
+
     /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop. Unless `may_open`,
     /// it does so only if it has the file open already.
     pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], may_open: bool) -> Option<()> {
-        let (splices, inode, began) = (&self.splices, self.nodes.inode(node), Instant::now());
-        let is_paused = splices.paid_at.lock().is_some_and(|at| at > began + BURST * TIME_SHARE);
-        if is_paused || splices.is_quiescing.load(Relaxed) {
+        let (files, inode, began) = (&self.own_files, self.nodes.inode(node), Instant::now());
+        let is_paused = files.paid_at.lock().is_some_and(|at| at > began + BURST * TIME_SHARE);
+        if is_paused || files.is_quiescing.load(Relaxed) {
             return None;
         }
-        let file = splices.take_idle(node).or_else(|| may_open.then(|| splices.open(inode, node))?)?;
-        let _ = file.wanted.send((offset, written.len()));
-        let outcome = splices.wait(&file.spliced);
+        let file = files.take_idle(node).or_else(|| may_open.then(|| files.open(inode, node))?)?;
+        let _ = file.wanted.send(Job::Splice { offset, length: written.len() });
+        let outcome = files.wait(&file.done);
         let is_kept = outcome == Some(Ok(written.len()))
             && self.kept_pages.keep(inode, node, offset, written, &file.pipe).is_some();
         if is_kept {
-            splices.idle.lock().push(OwnFile { used_at: Instant::now(), ..file });
+            files.leave_idle(file);
         } else {
             tracing::debug!("cannot keep the pages of a write-back: {outcome:?}");
         }
-        let paid_at = &mut *splices.paid_at.lock();
+        let paid_at = &mut *files.paid_at.lock();
         *paid_at = Some(paid_at.unwrap_or(began).max(began) + began.elapsed() * TIME_SHARE);
         is_kept.then_some(())
     }
 
-    /// `None` unless the request is part of a splice.
-    pub(super) fn answer_splice(&self, Request { header, arguments }: &Request) -> Option<Vec<u8>> {
+    /// `None` unless the request is part of opening or closing such a file.
+    pub(super) fn answer_for_own_file(&self, Request { header, arguments }: &Request) -> Option<Vec<u8>> {
         if !matches!(header.opcode, opcode::GETATTR | opcode::OPEN) {
             let is_release = header.opcode == opcode::RELEASE && arguments.clone().take() == Ok(HANDLE);
             return is_release.then(Vec::new);
         }
-        let mut threads = self.splices.threads.lock();
-        let splicer = threads
+        let mut threads = self.own_files.threads.lock();
+        let opener = threads
             .iter_mut()
             .find(|it| it.thread == header.pid && [it.node, ROOT_NODE].contains(&header.node))?;
         if header.opcode == opcode::OPEN {
-            splicer.has_opened = true;
+            opener.has_opened = true;
             // A flush would wait for the write-back.
             let open_flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
             return Some(encode(OpenOut { handle: HANDLE, open_flags, _backing: 0 }));
@@ -171,8 +207,19 @@ impl Adapter {
     }
 }
 
-fn splice_into(pipe: RawFd, file: BorrowedFd, mut offset: u64, length: usize) -> Result<usize> {
-    // SAFETY: the descriptor is in this thread's own table, and stays open until the thread ends.
-    let pipe = unsafe { BorrowedFd::borrow_raw(pipe) };
-    splice(file, Some(&mut offset), pipe, None, length, SpliceFlags::NONBLOCK)
+impl Job {
+    fn run(self, file: BorrowedFd, pipe: RawFd) -> Result<usize> {
+        match self {
+            Self::WriteBack => {
+                // SAFETY: the call takes no pointer.
+                let status = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, WRITE_AND_WAIT) };
+                if status == 0 { Ok(0) } else { Err(Errno::IO) }
+            }
+            Self::Splice { mut offset, length } => {
+                // SAFETY: the descriptor is in this thread's own table, and stays open until the thread ends.
+                let pipe = unsafe { BorrowedFd::borrow_raw(pipe) };
+                splice(file, Some(&mut offset), pipe, None, length, SpliceFlags::NONBLOCK)
+            }
+        }
+    }
 }
