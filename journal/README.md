@@ -155,6 +155,8 @@ that earlier entries use. These recur everywhere:
 | [Truncating opens](truncating-opens.md) | Why the kernel, and not the mount, truncates for `O_TRUNC` |
 | [Moved directories](moved-directories.md) | Avoiding `ESTALE` after another host moves a directory |
 | [Two winners of one rename](rename-races.md) | Making sure that only one host wins a contested rename |
+| [One node for each file](one-node.md) | Deciding renames and applying modes without a second inode in the kernel |
+| [One kind of mount](one-kind-of-mount.md) | Refusing confined mounts and hidden callers, and buffering nothing without `syncfs` |
 | [Permission checks that a race defeated](rename-permissions.md) | Why meta, and not only the kernel, checks sticky directories |
 
 ## Memory-mapped files

@@ -6,6 +6,8 @@ an inode). The mount now lets two names share a node only while they are hard li
 [the first fix](races.md#what-it-found), that needs nothing from `/proc`, so it also works for containers and io_uring.
 Through io_uring, 2 to 6 of 300 contested renames were won twice before, and none is now.
 
+Second nodes have since been replaced by [one node for each file](one-node.md).
+
 ## The problem
 
 The kernel looks up both names of a rename. If they lead to one node, it returns success and sends no request, as POSIX wants for hard links. If another

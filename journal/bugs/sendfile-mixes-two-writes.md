@@ -1,6 +1,6 @@
 # One `sendfile` or `splice` returns two versions of a chunk
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** not a bug. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Another host overwrote a chunk during the call. The call returned the old bytes up to some page, and the new ones after it.
 So does a copy out of a mapping. Each page is current when it is read, and `read` returns the chunk whole.
@@ -25,4 +25,4 @@ It still mixed two versions if the caller was hidden, or if another thread had r
 
 On ext4 and tmpfs the same test mixes two writes too. Use `read`, or a lock, if the file may be overwritten meanwhile.
 
-**Test.** `test_one_sendfile_gives_one_version_of_a_chunk` in `testing/regressions/test_stale_kernel_state.py`, which is expected to fail.
+**Test.** `test_one_sendfile_gives_each_page_as_it_is_when_its_turn_comes` in `testing/regressions/test_kernel_limits.py`, on a mount and on a local disk.

@@ -15,16 +15,13 @@ Every other change waits, interruptibly, for a connection to meta before it comm
 While no process serves, as when the previous release is restarted in an outage, the supervisor answers a dying caller whose request changes nothing.
 A request to [follow or announce a size](../followed-sizes.md) is simply abandoned, since a late copy of it does no harm.
 
-**Still open.**
-
-- **A change that was already on its way** when the outage began, or before a partition was noticed. Only meta or the chain can make sure that it does not [land after later calls](killed-writers-change-lands-late.md), so its caller waits for them.
-- **A hidden caller.** `request_wait_answer` in the kernel's `fs/fuse/dev.c` sends one `FUSE_INTERRUPT` at the first signal, without naming it, and then waits unkillably for a request that the mount has received.
-  A reply cannot restart the call, because the kernel refuses `ERESTARTSYS`, and `FUSE_NOTIFY_RESEND` does not wake a caller that is already in that wait. So the mount could only give `EINTR` at every signal, which programs do not expect from a file.
+**Still open** for a change that was already on its way when the outage began, or before a partition was noticed. Only meta or the chain can make sure that it does not [land after later calls](killed-writers-change-lands-late.md), so its caller waits for them.
+Hidden callers no longer wait, because they are [refused](../one-kind-of-mount.md).
 
 **Cost.** Each such commit is handed to another thread. While meta is down, a hole that is punched past the end of a file waits for it.
 If the cluster refuses a restarted process's credentials, calls wait, as they would have without the crash. The mount used to end after half a minute.
 
 **Test.** In `testing/regressions/test_client_stalls.py`: `test_fsync_can_be_killed_while_meta_is_down`, `test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down`,
 `test_a_change_that_begins_while_meta_is_down_can_be_killed_and_never_takes_effect` and `test_stat_can_be_killed_while_a_new_serving_process_waits_for_the_cluster`.
-`test_a_read_can_be_killed_during_an_outage` there is expected to fail for a hidden caller. The test after it checks the answers of a process that started without the cluster.
+`test_a_change_that_has_been_sent_can_be_killed` there is expected to fail. The test after `test_a_read_can_be_killed_during_an_outage` checks the answers of a process that started without the cluster.
 In `crates/catena/tests/files/progress.rs`: `a_reader_that_has_asked_to_follow_a_size_can_be_interrupted` and the test after it.
