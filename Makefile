@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-slow test-confined test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
+.PHONY: build harnesses package test test-slow test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
 
 build:
 	@scripts/provide compiler
@@ -18,19 +18,14 @@ harnesses:
 	@scripts/provide compiler
 	$(CARGO) build --locked --release --package catena --package catena-test
 
+# `make test SUITES=all` is what CI runs. It needs root. `scripts/test --help` lists the suites.
+SUITES := quick
 test:
-	@scripts/provide compiler linters cargo-deny fuse etcd nftables conformance
-	@scripts/test
+	@scripts/provide compiler linters cargo-deny fuse etcd nftables conformance python fuzzing openssl iproute2 rsync e2fsprogs
+	@scripts/test $(SUITES)
 
-# What CI runs after `make test`: test-confined, test-python, the fuzzers' failed inputs and test-regressions. Needs root.
-test-slow: harnesses
-	@scripts/provide linters fuse etcd nftables python fuzzing
-	@scripts/test-slow
-
-# The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.
-test-confined: harnesses
-	@scripts/provide fuse etcd nftables
-	@scripts/test-confined target/release/catena
+test-slow test-python test-regressions: test-%:
+	@$(MAKE) --no-print-directory test SUITES=$*
 
 # The recipe in docs/containers.md, with crashes and upgrades of the mount. Needs root.
 test-containers: build
@@ -46,14 +41,6 @@ record-release:
 	@scripts/provide compiler
 	$(CARGO) test --locked --workspace --test files -- --ignored compatibility::record_release
 	$(CARGO) test --locked --workspace --test files -- compatibility::
-
-test-python: harnesses
-	@scripts/provide linters fuse
-	@scripts/test-python
-
-# A test for each bug that has been found on a whole cluster, fixed or not. Needs root.
-test-regressions: build
-	@scripts/test-regressions
 
 # PyTorch's wheels take 6 GB under target/.
 test-pytorch: build

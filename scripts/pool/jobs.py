@@ -1,0 +1,66 @@
+"""One command, run to its end on given cores, with its output and its cost."""
+
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+TIME_LIMIT_SECONDS = 1800
+
+
+@dataclass(frozen=True)
+class Job:
+    suite: str
+    name: str
+    command: list[str]
+    # `None` leaves the number to the job's recorded cost.
+    cores: int | None = None
+    environment: dict[str, str] = field(default_factory=dict)
+    directory: str = "."
+
+    def __str__(self) -> str:
+        return f"{self.suite} {self.name}"
+
+
+@dataclass(frozen=True)
+class Result:
+    job: Job
+    has_passed: bool
+    output: str
+    seconds: float
+    busy_cores: float
+
+
+def run(job: Job, cores: list[int]) -> Result:
+    """The job's children, such as a lab's nodes, inherit its cores."""
+    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *job.command]
+    began, busy_before = time.monotonic(), busy_seconds(cores)
+    # Not a pipe, which a lab that outlives its test would hold open.
+    with tempfile.TemporaryFile("a+", errors="replace") as log:
+        process = subprocess.Popen(
+            command,
+            cwd=job.directory,
+            env=os.environ | job.environment,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        )
+        try:
+            has_passed = process.wait(TIME_LIMIT_SECONDS) == 0
+        except subprocess.TimeoutExpired:
+            process.send_signal(signal.SIGKILL)
+            has_passed = False
+            log.write(f"\nKilled after {TIME_LIMIT_SECONDS} s.\n")
+        log.seek(0)
+        seconds = time.monotonic() - began
+        return Result(job, has_passed, log.read(), seconds, (busy_seconds(cores) - busy_before) / seconds)
+
+
+def busy_seconds(cores: list[int]) -> float:
+    names = {f"cpu{core}" for core in cores}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    ticks = sum(int(row[column]) for row in rows if row[0] in names for column in (1, 2, 3, 6, 7))
+    return ticks / os.sysconf("SC_CLK_TCK")

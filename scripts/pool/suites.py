@@ -1,0 +1,146 @@
+"""The suites: what each needs built, and its jobs. Paths are relative to the repository."""
+
+import functools
+import json
+import os
+import shlex
+import subprocess
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .jobs import Job
+
+PYTHON = os.path.abspath(os.environ.get("CATENA_VENV", "target/venv")) + "/bin/python"
+# Always the whole workspace: with fewer packages, cargo would pick other features and compile again.
+CARGO_TEST = "scripts/cargo test --locked --workspace"
+COMPILERS = {
+    "RUSTC_WRAPPER": os.path.abspath("scripts/compile-quickly"),
+    "RUSTC_WORKSPACE_WRAPPER": os.path.abspath("scripts/compile-and-lint"),
+    # The compiler that rustup installs is a little faster with huge pages.
+    "MALLOC_CONF": "thp:always,metadata_thp:always",
+}
+# Mounts of the type `fuse`, as on every kernel that sends no SYNCFS. Other labs use `fuseblk`.
+PLAIN_FUSE = {"CATENA_SYNCFS": "false"}
+# Chaos, the races and the fleet keep many nodes and hosts busy at once.
+HARNESS_CORES = 4
+
+BUILDS = {
+    "tests": ("scripts/cargo build --locked --workspace --all-targets --keep-going", COMPILERS),
+    "conformance tools": ("scripts/conformance --prepare", {}),
+    "release": ("scripts/cargo build --locked --release --package catena --package catena-test", {}),
+    "Python package": ("scripts/python -c pass", {}),
+    "fuzzers": ("scripts/fuzz --build", {}),
+}
+
+
+def build(name: str) -> Job:
+    command, environment = BUILDS[name]
+    return Job("build", name, shlex.split(command), environment=environment)
+
+
+def lines(command: str, environment: dict[str, str] | None = None) -> list[str]:
+    ended = subprocess.run(
+        shlex.split(command), env=os.environ | (environment or {}), capture_output=True, text=True
+    )
+    if ended.returncode != 0:
+        raise SystemExit(f"{ended.stdout}{ended.stderr}FAILED: {command}")
+    return ended.stdout.splitlines()
+
+
+@dataclass(frozen=True)
+class RustProgram:
+    name: str
+    path: str
+    package: Path
+
+
+@functools.cache
+def rust_programs() -> list[RustProgram]:
+    messages = map(json.loads, lines(f"{CARGO_TEST} --no-run --message-format json", COMPILERS))
+    return [
+        RustProgram(built["target"]["name"], built["executable"], Path(built["manifest_path"]).parent)
+        for built in messages
+        if built.get("executable") and built["profile"]["test"]
+    ]
+
+
+def rust_tests(suite: str, program: RustProgram, environment: dict[str, str]) -> Iterator[Job]:
+    listing = f"{shlex.quote(program.path)} --list --format terse"
+    cores = HARNESS_CORES if program.package.name == "runner" else None
+    for line in sorted(set(lines(listing)) - set(lines(f"{listing} --ignored"))):
+        test = line.removesuffix(": test")
+        command = [program.path, "--exact", test]
+        yield Job(suite, f"{program.name}::{test}", command, cores, environment, str(program.package))
+
+
+def harness(suite: str, verb: str, flags: str, environment: dict[str, str]) -> Job:
+    """A failure leaves its lab behind, with the logs."""
+    script = f'lab=$(mktemp -d -t catena-lab-XXXXXX) && target/release/catena-test {verb} "$lab" {flags}'
+    command = ["sh", "-c", f'{script} && rm -rf --one-file-system "$lab"']
+    return Job(suite, verb, command, HARNESS_CORES, environment)
+
+
+def rust() -> Iterator[Job]:
+    for program in rust_programs():
+        yield from rust_tests("rust", program, {})
+    yield Job("rust", "examples in the documentation", shlex.split(f"{CARGO_TEST} --doc"), 2, COMPILERS)
+    yield Job("rust", "formatting", shlex.split("scripts/cargo fmt --all --check"), 1)
+    yield Job("rust", "dependencies", ["scripts/check-dependencies"], 1)
+
+
+def conformance() -> Iterator[Job]:
+    yield Job(
+        "conformance", "quick", ["scripts/conformance", "target/debug/catena", "--quick"], HARNESS_CORES
+    )
+
+
+def faults(suite: str = "faults", environment: dict[str, str] | None = None) -> Iterator[Job]:
+    yield harness(suite, "races", "--seconds 60", environment or {})
+    yield harness(suite, "chaos", "--seconds 60 --gibps 0.02 --ignore-stalls --no-partial", environment or {})
+
+
+def plain_fuse() -> Iterator[Job]:
+    [mount_tests] = (program for program in rust_programs() if program.name == "mount")
+    yield from rust_tests("plain-fuse", mount_tests, PLAIN_FUSE)
+    yield from faults("plain-fuse", PLAIN_FUSE)
+
+
+def python() -> Iterator[Job]:
+    yield Job("python", "lints and types", ["scripts/lint-python", PYTHON])
+    for file in sorted(Path("python/tests").glob("test_*.py")):
+        yield Job("python", file.name, [PYTHON, "-m", "pytest", str(file)])
+    beside_mounts = f"--python {shlex.quote(PYTHON)} --seed 1"
+    yield harness(
+        "python", "chaos", f"{beside_mounts} --seconds 30 --gibps 0.02 --ignore-stalls --no-partial", {}
+    )
+    yield harness("python", "races", f"{beside_mounts} --seconds 15 --lanes 12 --libraries 0", {})
+
+
+def fuzz() -> Iterator[Job]:
+    yield Job("fuzz", "inputs that once failed", ["scripts/fuzz", "--replay"])
+
+
+def regressions() -> Iterator[Job]:
+    pytest = [PYTHON, "-m", "pytest", "--config-file", "testing/regressions/pytest.ini", "--rootdir", "."]
+    for test in lines(shlex.join([*pytest, "--collect-only", "--quiet", "testing/regressions"])):
+        if "::" in test:
+            yield Job("regressions", test.removeprefix("testing/regressions/"), [*pytest, test])
+
+
+@dataclass(frozen=True)
+class Suite:
+    builds: list[str]
+    jobs: Callable[[], Iterator[Job]]
+
+
+QUICK = {"rust": Suite(["tests"], rust), "conformance": Suite(["tests", "conformance tools"], conformance)}
+SLOW = {
+    "faults": Suite(["release"], faults),
+    "plain-fuse": Suite(["tests", "release"], plain_fuse),
+    "python": Suite(["release", "Python package"], python),
+    "fuzz": Suite(["fuzzers"], fuzz),
+    "regressions": Suite(["release", "Python package"], regressions),
+}
+ALL = QUICK | SLOW
+GROUPS = {"quick": QUICK, "slow": SLOW, "all": ALL} | {name: {name: suite} for name, suite in ALL.items()}
