@@ -124,11 +124,11 @@ impl Handler<Manager> for OneChain {
         if let manager::Request::ReportRelease(_) = request {
             return manager::Response::FormatLevel(Default::default());
         }
-        manager::Response::Table(manager::Table {
+        manager::Response::Table(Box::new(manager::Table {
             chain_count: 1,
             chains: vec![manager::PackedChain::new(&self.0)],
             ..Default::default()
-        })
+        }))
     }
 }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, FormatLevel, Moment, TargetId};
+use catena_wire::chain_table::{ChainTable, Row};
 use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
 use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{LeaderClient, runtime};
@@ -37,8 +38,7 @@ const MAX_CHAINS: u32 = 1 << 24;
 /// The chains as this client knows them, with the manager's advice on targets and its report of space.
 #[derive(Default)]
 pub struct View {
-    /// By id. Unpacked, a large cluster's chains would take three times the memory.
-    chains: Vec<PackedChain>,
+    chains: ChainTable,
     /// How many chains have each number of members.
     by_copies: BTreeMap<usize, usize>,
     /// When each chain's version was learned, unless it came with the first copy of the table.
@@ -57,7 +57,7 @@ pub struct View {
 
 impl View {
     pub fn chain_count(&self) -> u32 {
-        self.chains.len() as u32
+        self.chains.chain_count()
     }
 
     /// How many members the median chain has.
@@ -75,34 +75,47 @@ impl View {
     }
 
     fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
-        self.chains.get(id.0 as usize)?.unpack().map(Arc::new)
+        self.chains.chain(id)
     }
 
     /// Stores a chain if it is newer. A chain beyond the known count is ignored: a later page brings the count and the
     /// chain.
-    fn learn(&mut self, chain: PackedChain) {
-        let Some((id, version, copies)) = chain.peek() else { return };
-        let Some(known) = self.chains.get_mut(id.0 as usize) else { return };
-        match known.peek() {
-            Some((_, known_version, _)) if known_version >= version => return,
-            Some((_, _, known_copies)) => *self.by_copies.entry(known_copies).or_default() -= 1,
-            None => {}
+    fn store(&mut self, id: ChainId, row: Row) {
+        if !self.chains.lacks(id, &row) {
+            return;
         }
-        if self.whole || known.peek().is_some() {
+        *self.by_copies.entry(row.copies()).or_default() += 1;
+        let replaced = self.chains.replace(id, row);
+        if let Some(replaced) = &replaced {
+            *self.by_copies.entry(replaced.copies()).or_default() -= 1;
+        }
+        if self.whole || replaced.is_some() {
             self.learned.insert(id, Moment::now());
         }
-        *self.by_copies.entry(copies).or_default() += 1;
-        *known = chain;
+    }
+
+    fn learn(&mut self, chain: Chain) {
+        let (id, row) = (chain.id, self.chains.row_of(chain));
+        self.store(id, row);
     }
 
     fn receive(&mut self, chains: Vec<PackedChain>) {
         self.chains_received += chains.len() as u64;
-        chains.into_iter().for_each(|chain| self.learn(chain));
+        chains.iter().filter_map(PackedChain::unpack).for_each(|chain| self.learn(chain));
     }
 
-    fn apply(&mut self, page: manager::Table) {
-        let count = self.chain_count().max(page.chain_count.min(MAX_CHAINS));
-        self.chains.resize(count as usize, PackedChain::default());
+    fn next_request(&self) -> Request {
+        Request::Table { since: self.revision, known: Some(self.chains.known_members()) }
+    }
+
+    /// Returns `None`, and stays at its revision, if the page is malformed.
+    fn apply(&mut self, page: manager::Table) -> Option<()> {
+        self.chains.grow(page.chain_count.min(MAX_CHAINS));
+        if let Some(numbered) = &page.numbered {
+            let rows = self.chains.decode(numbered)?;
+            self.chains_received += rows.len() as u64;
+            rows.into_iter().for_each(|(id, row)| self.store(id, row));
+        }
         self.receive(page.chains);
         self.revision = page.revision;
         self.fetched = Some(Instant::now());
@@ -112,6 +125,7 @@ impl View {
         self.full_chains = page.full_chains.iter().copied().collect();
         self.space = page.space;
         self.failure = None;
+        Some(())
     }
 }
 
@@ -162,7 +176,7 @@ impl Table {
     }
 
     pub fn learn(&self, chain: Chain) {
-        self.follower.view.write().learn(PackedChain::new(&chain));
+        self.follower.view.write().learn(chain);
     }
 
     /// Asks the manager for a chain that a call is stuck on. Concurrent callers share one request.
@@ -273,12 +287,14 @@ impl Follower {
 
     /// Whether more pages are waiting.
     async fn fetch_page(&self) -> bool {
-        let request = Request::Table { since: self.view.read().revision };
+        let request = self.view.read().next_request();
         match self.ask(&request).await {
             Ok(Response::Table(page)) => {
                 let more = page.has_more;
-                self.view.write().apply(page);
-                return more;
+                match self.view.write().apply(*page) {
+                    Some(()) => return more,
+                    None => tracing::warn!("the manager sent a malformed page of the chain table"),
+                }
             }
             Ok(response) => tracing::debug!(?response, "the manager gave no chain table"),
             Err(error) => self.view.write().failure = Some(error),

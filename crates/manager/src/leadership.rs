@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -12,10 +13,11 @@ use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{ClusterId, FormatLevel, Moment};
 use catena_wire::manager::Response;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tracing::{debug, info, warn};
 
 use crate::planner::{Change, Key, Planner, Record, Settings, StandbyLiveness, first_misfit};
+use crate::published::Published;
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,6 +35,7 @@ pub struct Leadership {
     cluster: ClusterId,
     pub commits: Histogram,
     term: Mutex<Option<Term>>,
+    published: RwLock<Option<(Leader, Arc<Published>)>>,
     standby: Mutex<StandbyLiveness>,
 }
 
@@ -48,6 +51,7 @@ impl Leadership {
             cluster,
             commits: Histogram::default(),
             term: Mutex::new(None),
+            published: RwLock::default(),
             standby: Mutex::default(),
         }
     }
@@ -57,6 +61,25 @@ impl Leadership {
         let mut term = self.term.lock();
         let now = Moment::now();
         term.as_mut().filter(|term| term.leader.is_valid(now)).map(|term| act(&mut term.planner, now))
+    }
+
+    /// The table for clients, if this process holds a valid leader lease now. It never waits for the planner.
+    pub fn published(&self) -> Option<Arc<Published>> {
+        let published = self.published.read();
+        let (leader, table) = published.as_ref()?;
+        leader.is_valid(Moment::now()).then(|| table.clone())
+    }
+
+    /// Brings the clients' table up to date, and tells the planner which chains they await.
+    fn publish(&self, table: &Published) {
+        let (since, awaited) = (table.revision(), table.take_awaited());
+        let news = self.term.lock().as_mut().map(|Term { planner, .. }| {
+            planner.note_awaited(awaited);
+            (planner.changed_since(since), planner.table(u64::MAX))
+        });
+        if let Some((changed, latest)) = news {
+            table.update(changed, latest);
+        }
     }
 
     /// The handle of the current term, if this manager leads.
@@ -87,12 +110,16 @@ impl Leadership {
         let planner = Planner::new(settings.clone(), leader.term(), records, Moment::now());
         let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.standby.lock()));
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
+        let table = Arc::<Published>::default();
+        self.publish(&table);
+        *self.published.write() = Some((leader.clone(), table.clone()));
 
         let outcome = tokio::select! {
-            outcome = self.lead(&leader) => outcome,
+            outcome = self.lead(&leader, &table) => outcome,
             never = leader.renew_while_working(|| drop(self.term.lock())) => match never {},
             never = self.claim_store(&leader) => match never {},
         };
+        *self.published.write() = None;
         *self.term.lock() = None;
         if let Ok(reason) = outcome {
             bail!(reason);
@@ -157,9 +184,10 @@ impl Leadership {
 
     /// Plans and commits until this manager is deposed. Returns `Ok` with a reason if the store turns out to
     /// be the wrong one.
-    async fn lead(&self, leader: &Leader) -> Result<String, Deposed> {
+    async fn lead(&self, leader: &Leader, table: &Published) -> Result<String, Deposed> {
         loop {
             leader.valid().await?;
+            self.publish(table);
             if let Some(reason) = self.term.lock().as_ref().and_then(|term| term.planner.wrong_store()) {
                 return Ok(reason.into());
             }

@@ -11,8 +11,10 @@ mod leadership;
 mod metrics;
 mod node_conditions;
 mod page;
+mod page_rate;
 mod partitioned_hosts;
 pub mod planner;
+mod published;
 pub mod restore;
 mod service;
 mod status_poller;
@@ -145,7 +147,7 @@ async fn serve(
     let role = store.role("manager");
     let service = Arc::new(Service::new(leadership.clone(), role.clone()));
     serve_http(service.clone())?;
-    let _server = listener.serve::<Manager>(service)?;
+    let _server = listener.keeping_clients_apart().serve::<Manager>(service)?;
     let lead = async {
         loop {
             leadership.hold_one_term(&role, &settings).await?;

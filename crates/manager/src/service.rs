@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
+use catena_wire::chain_table::KnownMembers;
+use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::WITNESSES;
 use catena_wire::upgrade::Reporter;
@@ -18,6 +19,7 @@ use crate::expiries::Expiries;
 use crate::hot_files::HotFiles;
 use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
 use crate::node_conditions::NodeConditions;
+use crate::page_rate::PageRate;
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
 use crate::unreachable::Reports;
@@ -32,11 +34,6 @@ const MAX_METAS: usize = 4096;
 /// How many times to check whether an order has been committed, before telling the caller to ask again.
 const ORDER_CHECKS: usize = 50;
 
-/// Limits the rate of chain table pages. A dead rack changes a quarter of all chains, and every client
-/// fetches them. Sent at once, they would fill the link that carries the leases. No I/O waits for these
-/// pages, because a stuck call asks for its own chain.
-const PAGE_BYTES_PER_SECOND: f64 = 400e6;
-const PAGE_BURST: Duration = Duration::from_millis(10);
 /// Hosts share these by their addresses.
 const REQUEST_QUEUES: usize = 251;
 /// The clients at one address share these by their ports. There may be thousands, as behind a gateway.
@@ -58,8 +55,7 @@ pub struct Service {
     /// Everything but a heartbeat waits in one of its host's queues first, so a heartbeat finds at most one request of each
     /// queue ahead. A queue passes one request for each turn of the scheduler, so one for all would fall behind for good.
     request_queues: Vec<[tokio::sync::Mutex<()>; QUEUES_PER_HOST]>,
-    /// When the pages that have been handed out will all have left, at their rate.
-    pages_sent_at: tokio::sync::Mutex<Instant>,
+    page_rate: PageRate,
 }
 
 impl Handler<Manager> for Service {
@@ -128,15 +124,16 @@ impl Handler<Manager> for Service {
             (Request::Volume(volume), _) => {
                 self.with_planner(&peer, |planner, _| planner.recall_volume(volume)).await
             }
-            (Request::Table { since }, _) => self.page(since).await,
+            (Request::Table { since, known }, _) => self.page(since, known).await,
             (Request::Chains(ids), _) => {
-                self.with_planner(&peer, |planner, _| Response::Chains(planner.chains(&ids))).await
+                self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
             }
             (Request::Era, _) => self.with_planner(&peer, |planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
-            (Request::Metas, _) => {
-                self.with_planner(&peer, |_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
-            }
+            (Request::Metas, _) => self
+                .leadership
+                .published()
+                .map(|_| Response::Metas(within(&peer.scope, self.metas(Moment::now())))),
             (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
             (
                 Request::Heartbeat(_)
@@ -177,22 +174,19 @@ impl Service {
             node_conditions: NodeConditions::default(),
             statuses: Cached::default(),
             request_queues: std::iter::repeat_with(Default::default).take(REQUEST_QUEUES).collect(),
-            pages_sent_at: Instant::now().into(),
+            page_rate: PageRate::default(),
         }
     }
 
     /// A page is built only after the wait for the rate limit, so a client that waits long skips the versions
     /// in between.
-    async fn page(&self, since: u64) -> Option<Response> {
-        let mut sent_at = self.pages_sent_at.lock().await;
-        if let Some(wait) = sent_at.checked_duration_since(Instant::now() + PAGE_BURST) {
+    async fn page(&self, since: u64, known: Option<KnownMembers>) -> Option<Response> {
+        let bytes = self.leadership.published()?.page_bytes(since, known);
+        let Some(wait) = self.page_rate.admit(bytes, Moment::now()) else { return Some(Response::NotYet) };
+        if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
-        let page = self.leadership.while_leading(|planner, _| planner.table(since))?;
-        let bytes: usize = page.chains.iter().map(PackedChain::bytes).sum();
-        *sent_at =
-            Instant::now().max(*sent_at) + Duration::from_secs_f64(bytes as f64 / PAGE_BYTES_PER_SECOND);
-        Some(Response::Table(page))
+        Some(Response::Table(self.leadership.published()?.page(since, known).into()))
     }
 
     async fn with_planner<T>(&self, peer: &Peer, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {

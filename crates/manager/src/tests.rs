@@ -85,7 +85,7 @@ async fn a_cluster_forms_and_the_next_leader_finds_it() {
                 heartbeat.applied = Some(grant.id);
             }
         }
-        match first.ask(&client, Request::Table { since: 0 }).await {
+        match first.ask(&client, Request::Table { since: 0, known: None }).await {
             Response::Table(table) if table.chain_count > 0 => break table.chain_count,
             _ => assert!(Instant::now() < deadline, "the cluster never formed"),
         }

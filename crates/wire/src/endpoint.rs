@@ -32,17 +32,25 @@ const MIN_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
 pub fn runtime() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut builder = Builder::new_multi_thread();
-        builder
-            .worker_threads(cores.clamp(2, 4))
-            .thread_name("wire")
-            .on_thread_start(crate::priority::start_runtime_thread)
-            .enable_all();
-        builder.build().expect("the process can start threads")
-    });
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("wire"));
     &RUNTIME
+}
+
+/// For a listener that [keeps its clients apart](crate::Listener::keeping_clients_apart).
+pub(crate) fn clients_runtime() -> &'static Runtime {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("clients"));
+    &RUNTIME
+}
+
+fn start_runtime(thread_name: &str) -> Runtime {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(cores.clamp(2, 4))
+        .thread_name(thread_name)
+        .on_thread_start(crate::priority::start_runtime_thread)
+        .enable_all();
+    builder.build().expect("the process can start threads")
 }
 
 /// The authenticated other end of a connection.

@@ -13,6 +13,7 @@
 
 #![warn(missing_docs)]
 
+pub mod chain_table;
 pub mod conditions;
 mod congestion_control;
 mod control;

@@ -18,7 +18,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::handshake::{self, Accepted, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered};
+use crate::endpoint::clients_runtime;
+use crate::handshake::{self, Accepted, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered, Stream};
 use crate::lane::LaneServer;
 use crate::shares::ClientConnections;
 use crate::{Endpoint, Handler, Lane, LaneHandler, Role, Service, runtime};
@@ -35,6 +36,7 @@ pub struct Listener {
     sockets: Vec<std::net::TcpListener>,
     address: SocketAddr,
     lanes: Option<LaneServer>,
+    keeps_clients_apart: bool,
 }
 
 /// Serves until it is dropped, which closes the port and every connection.
@@ -70,7 +72,7 @@ impl Listener {
         for &ip in &endpoint.extra_ips {
             sockets.push(listen_or_advise(SocketAddr::new(ip, address.port()))?);
         }
-        Ok(Self { endpoint: endpoint.clone(), address, sockets, lanes: None })
+        Ok(Self { endpoint: endpoint.clone(), address, sockets, lanes: None, keeps_clients_apart: false })
     }
 
     /// The main address, with the port that the kernel chose if it was bound to port 0.
@@ -85,12 +87,24 @@ impl Listener {
         Ok(Self { lanes: Some(LaneServer::start(handler, max_threads)?), ..self })
     }
 
+    /// Gives handshakes and clients' connections threads of their own, so that however many clients call at once, no
+    /// server's request and no other task of this process queues behind them.
+    pub fn keeping_clients_apart(self) -> Self {
+        Self { keeps_clients_apart: true, ..self }
+    }
+
     /// Starts serving in the background: on the current tokio runtime, or outside one on [`runtime`].
     pub fn serve<S: Service>(self, handler: Arc<impl Handler<S>>) -> io::Result<Server> {
-        let runtime = Handle::try_current().unwrap_or_else(|_| runtime().handle().clone());
+        let main = Handle::try_current().unwrap_or_else(|_| runtime().handle().clone());
+        let (runtime, for_servers) = if self.keeps_clients_apart {
+            (clients_runtime().handle().clone(), Some(main))
+        } else {
+            (main, None)
+        };
         let _context = runtime.enter();
         let sockets = self.sockets.into_iter().map(TcpListener::from_std).collect::<io::Result<_>>()?;
-        let task = runtime.spawn(run(sockets, self.endpoint, Dispatcher::new(handler), self.lanes));
+        let task =
+            runtime.spawn(run(sockets, self.endpoint, Dispatcher::new(handler), self.lanes, for_servers));
         Ok(Server { address: self.address, task: task.abort_handle() })
     }
 }
@@ -122,6 +136,7 @@ async fn run<S: Service, H: Handler<S>>(
     endpoint: Endpoint,
     dispatcher: Dispatcher<S, H>,
     lanes: Option<LaneServer>,
+    servers_runtime: Option<Handle>,
 ) {
     let offer = Offered {
         service: S::NAME,
@@ -138,16 +153,22 @@ async fn run<S: Service, H: Handler<S>>(
         tokio::select! {
             socket = next_socket(&sockets, full_until) => handshakes.begin(socket),
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
-                (Ok(Some(Accepted::Control(Established { stream, peer, .. }, counted))), _) => {
-                    let (serve, credentials) = (dispatcher.clone().serve(stream, peer), credentials.clone());
-                    connections.spawn(async move {
+                (Ok(Some(Accepted::Control(Established { mut stream, peer, .. }, counted))), _) => {
+                    let (dispatcher, credentials) = (dispatcher.clone(), credentials.clone());
+                    let other_runtime = servers_runtime.clone().filter(|_| peer.role == Role::Server);
+                    let must_move = other_runtime.is_some();
+                    let serve = async move {
+                        if must_move && let Err(error) = move_to_this_runtime(&mut stream) {
+                            return tracing::warn!(peer = %peer.address, %error, "cannot serve a connection");
+                        }
                         tokio::select! {
                             biased;
                             () = credentials.until_refused(&peer) => {}
-                            () = serve => {}
+                            () = dispatcher.serve(stream, peer) => {}
                         }
                         drop(counted);
-                    });
+                    };
+                    connections.spawn_on(serve, &other_runtime.unwrap_or_else(Handle::current));
                 }
                 (Ok(Some(Accepted::Lane(established))), Some(lanes)) => {
                     let peer = established.peer;
@@ -160,6 +181,13 @@ async fn run<S: Service, H: Handler<S>>(
             Some(_) = connections.join_next() => {}
         }
     }
+}
+
+/// A socket's events go to the runtime on which it was made, whichever runtime's task awaits them.
+fn move_to_this_runtime(stream: &mut Stream) -> io::Result<()> {
+    let socket = stream.get_mut().0;
+    *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+    Ok(())
 }
 
 async fn next_socket(listeners: &[TcpListener], not_before: Option<Instant>) -> TcpStream {

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
-use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId};
+use catena_types::{Chain, ChainId, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
+use crate::chain_table::{KnownMembers, NumberedChains};
 use crate::conditions::Condition;
 pub use crate::conditions::Health;
 use crate::meta::Usage;
@@ -63,10 +64,12 @@ pub enum Request {
     /// A storage server's report, which renews its lease. Servers only. Answered by `Grant`, `NameInUse`, `NotYet` or
     /// `Refused`; or by `FormatLevel` if the server's release is too old for the cluster.
     Heartbeat(Heartbeat),
-    /// Asks for the chains that have changed. Answered by `Table`.
+    /// Asks for the chains that have changed. Answered by `Table`, or by `NotYet` while too many callers are waiting.
     Table {
         /// The [`Table::revision`] that the caller has. Zero asks for all chains.
         since: u64,
+        /// Asks for [`Table::numbered`].
+        known: Option<KnownMembers>,
     },
     /// A meta server reports its address and whether it leads. Servers only. Answered by `Done` or `Overfull`.
     AnnounceMeta(MetaServer),
@@ -118,7 +121,7 @@ pub enum Response {
     /// This other incarnation holds the server's name. Send it as `Heartbeat::replaces` from now on.
     NameInUse(u64),
     /// One page of changes to the chain table.
-    Table(Table),
+    Table(Box<Table>),
     /// The known meta servers: leaders first, the latest term first. Empty for a moment after the manager's own
     /// failover.
     Metas(Vec<MetaServer>),
@@ -223,8 +226,8 @@ impl fmt::Display for Unreachable {
     }
 }
 
-/// A chain, encoded once. The manager sends each to thousands of clients, who keep it as it comes. It has
-/// the form in which drives store a chain, which is two fifths smaller than the [encoding](crate::encoding) of messages.
+/// A whole chain, in the form in which drives store it. That is two fifths smaller than the [encoding](crate::encoding)
+/// of messages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedChain(Bytes);
 
@@ -236,11 +239,6 @@ impl PackedChain {
 
     /// Decodes the chain. `None` if the bytes are malformed or empty.
     pub fn unpack(&self) -> Option<Chain> {
-        postcard::from_bytes(&self.0).ok()
-    }
-
-    /// Decodes only the chain's identifier, version and number of members, with which a [`Chain`] begins.
-    pub fn peek(&self) -> Option<(ChainId, ChainVersion, usize)> {
         postcard::from_bytes(&self.0).ok()
     }
 
@@ -259,7 +257,7 @@ pub struct Table {
     pub has_more: bool,
     /// Chains are numbered from zero up to this, and never go away. Zero until the cluster has formed.
     pub chain_count: u32,
-    /// The chains that changed after `since`.
+    /// The chains that changed after `since`, except for those in `numbered`.
     pub chains: Vec<PackedChain>,
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
     /// Always the whole list.
@@ -271,6 +269,8 @@ pub struct Table {
     /// The chains that have too few members to take writes because their other drives are full. Always the whole list.
     #[serde(default)]
     pub full_chains: Box<[ChainId]>,
+    /// The ordinary chains that changed, for a caller that has asked for this form.
+    pub numbered: Option<Box<NumberedChains>>,
 }
 
 /// Room for files: the drives' bytes divided by the number of copies.

@@ -77,6 +77,9 @@ impl Stats {
 
 /// Returns at the end of its input. Any error or wrong byte ends the process.
 pub fn serve() -> Result<()> {
+    // Linux shares busy processors equally between sessions, and each server has its own. In their parent's session, all
+    // the clients together would get as much as one server.
+    rustix::process::setsid()?;
     let mut hosts = Hosts::default();
     for line in std::io::stdin().lock().lines() {
         hosts.obey(serde_json::from_str(&line?)?)?;

@@ -32,7 +32,7 @@ impl Watch {
 
     pub fn catch_up(&mut self) -> Result<()> {
         loop {
-            let request = Request::Table { since: self.revision };
+            let request = Request::Table { since: self.revision, known: None };
             let Response::Table(page) =
                 self.manager.call_blocking(&request, LIMIT, Instant::now() + LIMIT)?
             else {

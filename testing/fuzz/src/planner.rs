@@ -127,7 +127,8 @@ impl Rig {
             Step::Order(order) => drop(planner.admin(&order, now)),
             Step::Volume(volume, lineage) => drop(planner.record_volume(volume, lineage)),
             Step::Ask(since, chains) => {
-                drop((planner.table(since), planner.chains(&chains), planner.status(now)))
+                planner.note_awaited(chains);
+                drop((planner.table(since), planner.status(now)))
             }
             Step::FailOver => {
                 let stored =

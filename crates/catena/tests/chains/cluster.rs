@@ -56,7 +56,7 @@ impl Cluster {
 
     /// [`CHAIN`], as the manager has it now.
     pub fn chain(&self) -> Chain {
-        let response = self.ask_manager(Role::Admin, &manager::Request::Table { since: 0 });
+        let response = self.ask_manager(Role::Admin, &manager::Request::Table { since: 0, known: None });
         let manager::Response::Table(table) = response else { panic!("{response:?}") };
         table
             .chains

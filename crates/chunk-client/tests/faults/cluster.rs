@@ -151,7 +151,7 @@ impl Handler<Manager> for Node {
     async fn call(self: Arc<Self>, _peer: Peer, request: manager::Request) -> manager::Response {
         let mut world = self.world.lock();
         let since = match request {
-            manager::Request::Table { since } if !world.pages_are_late => since,
+            manager::Request::Table { since, .. } if !world.pages_are_late => since,
             manager::Request::Chains(ids) => {
                 let pack = |id: &ChainId| manager::PackedChain::new(&world.chains[id.0 as usize]);
                 return manager::Response::Chains(ids.iter().map(pack).collect());
@@ -162,14 +162,14 @@ impl Handler<Manager> for Node {
         let page: Vec<_> = world.published.iter().skip(since as usize).take(8).cloned().collect();
         let revision = page.last().map_or(since, |(revision, _)| *revision);
         world.chains_sent += page.len();
-        manager::Response::Table(manager::Table {
+        manager::Response::Table(Box::new(manager::Table {
             revision,
             has_more: revision < world.published.len() as u64,
             chain_count: world.chains.len() as u32,
             chains: page.into_iter().map(|(_, chain)| manager::PackedChain::new(&chain)).collect(),
             avoid: world.avoid.clone(),
             ..Default::default()
-        })
+        }))
     }
 }
 

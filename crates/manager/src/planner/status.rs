@@ -4,17 +4,15 @@ use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::BayInfo;
-use catena_types::{ChainId, Moment, TargetId};
+use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::{
-    Activity, ActivityKind, ChainHealth, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status, Table,
-    TargetState, TargetStatus, UnavailableChain, UnprovenChain,
+    Activity, ActivityKind, ChainHealth, PackedChain, ServerStatus, Space, Status, Table, TargetState,
+    TargetStatus, UnavailableChain, UnprovenChain,
 };
 
 use super::Planner;
 use super::fleet::{Server, Target};
 use super::record::Intent;
-
-const CHAINS_PER_PAGE: usize = 4096;
 
 /// Figures that take a pass over every target or chain, cached from their last periodic update.
 #[derive(Clone, Debug, Default)]
@@ -40,15 +38,14 @@ struct Work {
 }
 
 impl Planner {
-    /// A page of the chains that changed after revision `since`.
+    /// The chains that changed after revision `since`, with the latest advice.
     pub fn table(&self, since: u64) -> Table {
-        let page: Vec<_> = self.table.packed_since(since).take(CHAINS_PER_PAGE).collect();
-        let revision = page.last().map_or(self.table.revision(), |&(revision, _)| revision);
         Table {
-            revision,
-            has_more: revision < self.table.revision(),
+            revision: self.table.revision(),
+            has_more: false,
             chain_count: self.table.len() as u32,
-            chains: page.into_iter().map(|(_, chain)| chain.clone()).collect(),
+            chains: self.table.changed_since(since).map(|record| PackedChain::new(&record.chain())).collect(),
+            numbered: None,
             avoid: self.overview.avoid.clone(),
             slow: self.overview.slow.clone(),
             space: self.overview.space,
@@ -56,12 +53,15 @@ impl Planner {
         }
     }
 
-    /// The chains among `ids` that exist. A client's calls are stuck on them, so the next plan reviews them
-    /// first.
-    pub fn chains(&mut self, ids: &[ChainId]) -> Vec<PackedChain> {
-        let known = ids.iter().take(MAX_CHAINS_ASKED).filter_map(|&id| Some((id, self.table.packed(id)?)));
-        self.awaited.extend(known.clone().map(|(id, _)| (id, self.now)));
-        known.map(|(_, chain)| chain.clone()).collect()
+    /// The chains that changed after revision `since`, each with the revision of its last change.
+    pub fn changed_since(&self, since: u64) -> Vec<(u64, Chain)> {
+        self.table.changed_since(since).map(|record| (record.revision, record.chain())).collect()
+    }
+
+    /// Clients' calls are stuck on these chains, so the next plan reviews them first.
+    pub fn note_awaited(&mut self, ids: impl IntoIterator<Item = ChainId>) {
+        let known = ids.into_iter().filter(|&id| self.table.get(id).is_some());
+        self.awaited.extend(known.map(|id| (id, self.now)));
     }
 
     /// The cluster's status, without the parts that the planner does not know, such as the leader's address

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
 use catena_types::{ChainId, Moment, TargetId};
-use catena_wire::manager::PackedChain;
 
 use super::record::ChainRecord;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Table {
     entries: Vec<Entry>,
-    by_revision: BTreeMap<u64, (ChainId, PackedChain)>,
+    by_revision: BTreeMap<u64, ChainId>,
     pub abandoned: BTreeSet<ChainId>,
     /// See [`ChainRecord::waits_for_room`].
     pub waiting_for_room: BTreeSet<ChainId>,
@@ -47,22 +46,13 @@ impl Table {
 
     /// Oldest change first.
     pub fn changed_since(&self, revision: u64) -> impl Iterator<Item = &ChainRecord> {
-        self.by_revision.range(after(revision)).map(|(_, &(id, _))| &self[id].record)
-    }
-
-    /// Like [`Self::changed_since`], but encoded for clients, and with each chain's revision.
-    pub fn packed_since(&self, revision: u64) -> impl Iterator<Item = (u64, &PackedChain)> {
-        self.by_revision.range(after(revision)).map(|(&revision, (_, packed))| (revision, packed))
-    }
-
-    pub fn packed(&self, id: ChainId) -> Option<&PackedChain> {
-        self.get(id).map(|entry| &self.by_revision[&entry.record.revision].1)
+        self.by_revision.range(after(revision)).map(|(_, &id)| &self[id].record)
     }
 
     pub fn apply(&mut self, record: ChainRecord, copies: u8, now: Moment) {
         let is_short = record.members.len() < usize::from(copies);
         let is_reconciling = !record.unreconciled.is_empty();
-        self.by_revision.insert(record.revision, (record.id, PackedChain::new(&record.chain())));
+        self.by_revision.insert(record.revision, record.id);
         self.abandoned.extend(record.abandoned.then_some(record.id));
         self.waiting_for_room.remove(&record.id);
         self.waiting_for_room.extend(record.waits_for_room().then_some(record.id));

@@ -1,6 +1,7 @@
 //! Real listeners on loopback. These tests are inside the crate so that they can break the protocol.
 
 mod calls;
+mod crowds;
 mod evolution;
 mod hostile;
 mod lanes;

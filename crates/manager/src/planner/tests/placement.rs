@@ -58,7 +58,7 @@ fn a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits() 
     let stuck: Vec<_> = before.iter().map(|chain| chain.id).step_by(20).collect();
     cluster.set(0..2, State::Killed);
     cluster.until(seconds(3), |cluster| {
-        cluster.planner.chains(&stuck);
+        cluster.planner.note_awaited(stuck.iter().copied());
         !is_hit(cluster, stuck[0])
     });
     assert!(stuck.iter().all(|&id| !is_hit(&cluster, id)));

@@ -1,0 +1,52 @@
+//! Limits the rate at which pages of the chain table leave.
+//!
+//! A dead rack changes a quarter of all chains, and every client fetches them. Sent at once, they would fill the link
+//! that carries the leases. No I/O waits for these pages, because a stuck call asks for its own chain.
+//!
+//! A request that would wait too long is refused at once. Otherwise its caller would give up and ask again, and the
+//! whole rate would go to pages that nobody awaits.
+
+use std::time::Duration;
+
+use catena_types::Moment;
+use parking_lot::Mutex;
+
+const BYTES_PER_SECOND: f64 = 400e6;
+const BURST: Duration = Duration::from_millis(10);
+/// Well below the time for which a client awaits a page.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct PageRate {
+    /// When the pages that have been admitted will all have left.
+    sent_at: Mutex<Moment>,
+}
+
+impl PageRate {
+    /// How long a page must wait for its turn, or `None` if it is refused. An empty page never waits.
+    pub fn admit(&self, bytes: usize, now: Moment) -> Option<Duration> {
+        if bytes == 0 {
+            return Some(Duration::ZERO);
+        }
+        let mut sent_at = self.sent_at.lock();
+        let turn = now.max(*sent_at);
+        (turn - now <= MAX_WAIT).then(|| {
+            *sent_at = turn + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+            (turn - now).saturating_sub(BURST)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_is_served_at_the_rate_and_those_who_would_wait_too_long_cost_nothing() {
+        let (rate, at) = (PageRate::default(), |seconds| Moment(Duration::from_secs(seconds)));
+        let waits = Vec::from_iter((0..10_000).filter_map(|_| rate.admit(4_000_000, at(1))));
+        assert_eq!((waits.len(), waits[1], waits[500]), (501, Duration::ZERO, MAX_WAIT - BURST));
+        assert_eq!(rate.admit(0, at(1)), Some(Duration::ZERO));
+        assert_eq!(rate.admit(4_000_000, at(6)), Some(Duration::ZERO));
+    }
+}
