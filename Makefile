@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build harnesses package test test-slow test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
+.PHONY: build harnesses package test test-slow test-kernels test-containers test-python test-regressions test-pytorch test-monitoring conformance fuzz demo lint record-release
 
 build:
 	@scripts/provide compiler
@@ -26,6 +26,10 @@ test:
 
 test-slow test-python test-regressions: test-%:
 	@$(MAKE) --no-print-directory test SUITES=$*
+
+# The mount's tests on Debian's older kernels, under emulation.
+test-kernels:
+	@scripts/test-kernels
 
 # The recipe in docs/containers.md, with crashes and upgrades of the mount. Needs root.
 test-containers: build

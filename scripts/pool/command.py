@@ -55,7 +55,7 @@ def main() -> int:
         jobs = [
             job for suite in chosen.values() for job in suite.jobs() if re.search(arguments.only, str(job))
         ]
-        if not jobs:
+        if arguments.only and not jobs:
             raise SystemExit(f"no test's name matches {arguments.only!r}")
         tested = report(schedule.run_all(jobs, costs))
         results += tested

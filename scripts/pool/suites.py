@@ -30,6 +30,7 @@ BUILDS = {
     "conformance tools": ("scripts/conformance --prepare", {}),
     "release": ("scripts/cargo build --locked --release --package catena --package catena-test", {}),
     "Python package": ("scripts/python -c pass", {}),
+    "ARM64": ("scripts/check-arm64", {}),
     "fuzzers": ("scripts/fuzz --build", {}),
 }
 
@@ -139,6 +140,7 @@ SLOW = {
     "faults": Suite(["release"], faults),
     "plain-fuse": Suite(["tests", "release"], plain_fuse),
     "python": Suite(["release", "Python package"], python),
+    "arm64": Suite(["ARM64"], lambda: iter(())),
     "fuzz": Suite(["fuzzers"], fuzz),
     "regressions": Suite(["release", "Python package"], regressions),
 }
