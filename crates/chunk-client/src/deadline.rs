@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use catena_types::Moment;
+pub(crate) use catena_wire::Backoff;
 
 use crate::{Error, Relay};
 
 /// How often a waiting call checks its deadline and its servers.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
-const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 /// When a call gives up: at a fixed time, or when it is cancelled. It also says what a write may do while it waits.
 #[derive(Clone, Copy)]
@@ -82,16 +82,5 @@ impl<'a> Deadline<'a> {
         } else {
             Ok(())
         }
-    }
-}
-
-/// Pauses between retries. They grow, but stay much shorter than a failover.
-#[derive(Default)]
-pub(crate) struct Backoff(Duration);
-
-impl Backoff {
-    pub fn next_pause(&mut self) -> Duration {
-        self.0 = (self.0 * 2).clamp(TICK / 2, MAX_PAUSE);
-        self.0.mul_f64(rand::random_range(0.5..=1.0))
     }
 }

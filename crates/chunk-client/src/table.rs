@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::deadline::TICK;
+use crate::deadline::{Backoff, TICK};
 use crate::{Deadline, Error};
 
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,6 +31,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(75);
 /// slow drive delays much of a checkpoint, so clients must learn of it soon. A large cluster has too many clients to
 /// answer that often.
 const REFRESH_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
+const FETCH_BACKOFF: Backoff = Backoff::new(MIN_INTERVAL, DEFAULT_INTERVAL);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// Far more than any cluster has. It bounds what a page can make a client allocate.
 const MAX_CHAINS: u32 = 1 << 24;
@@ -224,6 +225,7 @@ impl Table {
         deadline: Deadline<'_>,
         find: impl Fn(&View) -> Option<T>,
     ) -> Result<T, Error> {
+        let mut backoff = Backoff::new(TICK, 4 * TICK);
         loop {
             if let Some(found) = find(&self.view()) {
                 return Ok(found);
@@ -239,7 +241,7 @@ impl Table {
                 None => deadline.check(&awaited)?,
             }
             self.follower.refresh.notify_one();
-            std::thread::sleep(TICK);
+            std::thread::sleep(backoff.next_pause());
         }
     }
 }
@@ -276,9 +278,14 @@ impl Follower {
     }
 
     async fn follow_changes(&self) {
+        let mut backoff = FETCH_BACKOFF;
         loop {
+            let asked = Instant::now();
             while self.fetch_page().await {}
-            sleep(MIN_INTERVAL).await;
+            if self.view.read().fetched >= Some(asked) {
+                backoff = FETCH_BACKOFF;
+            }
+            sleep(backoff.next_pause().max(MIN_INTERVAL)).await;
             // Clients that started together must not stay in step.
             let interval = DEFAULT_INTERVAL.mul_f64(rand::random_range(0.7..1.2));
             let _ = timeout(interval, self.refresh.notified()).await;

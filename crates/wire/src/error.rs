@@ -51,7 +51,7 @@ pub enum Error {
         /// The peer's address.
         address: SocketAddr,
     },
-    /// The server has too many calls in progress on this connection. The request was not handled.
+    /// The server has too many calls in progress on this connection, or too many handshakes. The request was not handled.
     #[error("{address} has too many requests in progress")]
     Busy {
         /// The peer's address.

@@ -105,11 +105,13 @@ pub(crate) async fn dial(
     address: SocketAddr,
     purpose: Purpose,
 ) -> Result<Established, Error> {
+    let mut was_greeted = false;
     let attempt = async {
         let mut socket = endpoint.connect(address).await?;
         let credentials = &endpoint.credentials;
         socket.write_all(&greeting(credentials.cluster())).await?;
         expect_greeting(&mut socket, credentials.cluster()).await?;
+        was_greeted = true;
         let connector = TlsConnector::from(credentials.keys().dialing.clone());
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
         send(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, purpose }).await?;
@@ -127,10 +129,11 @@ pub(crate) async fn dial(
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
         .unwrap_or_else(|_| Err(io::Error::other("it accepts connections but does not answer")));
-    outcome.map_err(|error| explain(&error, address)).inspect_err(warn_if_permanent)
+    outcome.map_err(|error| explain(&error, address, was_greeted)).inspect_err(warn_if_permanent)
 }
 
-fn explain(error: &io::Error, address: SocketAddr) -> Error {
+fn explain(error: &io::Error, address: SocketAddr, was_greeted: bool) -> Error {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     use rustls::Error::{AlertReceived, InvalidCertificate};
     let reason = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(InvalidCertificate(CertificateError::Expired | CertificateError::ExpiredContext { .. })) => {
@@ -143,6 +146,10 @@ fn explain(error: &io::Error, address: SocketAddr) -> Error {
             "its certificate and ours are from different authorities; give both the latest credentials".into()
         }
         _ if error.kind() == io::ErrorKind::InvalidData => error.to_string(),
+        // A listener closes its oldest handshakes when it has too many.
+        _ if was_greeted && matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe) => {
+            return Error::Busy { address };
+        }
         _ => return Error::Unreachable { address, reason: error.to_string() },
     };
     Error::Rejected { address, reason }

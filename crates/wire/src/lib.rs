@@ -13,7 +13,9 @@
 
 #![warn(missing_docs)]
 
+mod backoff;
 pub mod chain_table;
+mod coarse_timer;
 pub mod conditions;
 mod congestion_control;
 mod control;
@@ -39,6 +41,7 @@ mod tests;
 mod thread_pool;
 pub mod upgrade;
 
+pub use backoff::Backoff;
 pub use congestion_control::CongestionControl;
 pub use control::{
     CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, CheckInAck, Contacts, Elected, Handler, HedgedCaller,

@@ -21,13 +21,17 @@ use crate::control::Dispatcher;
 use crate::endpoint::clients_runtime;
 use crate::handshake::{self, Accepted, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offered, Stream};
 use crate::lane::LaneServer;
-use crate::shares::ClientConnections;
+use crate::shares::{ClientConnections, max_descriptors};
 use crate::{Endpoint, Handler, Lane, LaneHandler, Role, Service, runtime};
 
 const BACKLOG: i32 = 4096;
-const MAX_HANDSHAKES: usize = 512;
-/// A handshake is not closed to make room before this time, so that a burst of connections makes progress.
-const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
+/// At the limit, handshakes are closed at this rate at most, so that a burst of connections makes progress.
+const CLOSED_HANDSHAKES_PER_SECOND: u32 = 2048;
+
+/// The more there may be, the longer each may take before it is closed.
+pub(crate) fn max_handshakes() -> usize {
+    (max_descriptors() / 10).clamp(512, 4096)
+}
 
 /// A bound port that is not served yet.
 pub struct Listener {
@@ -144,7 +148,13 @@ async fn run<S: Service, H: Handler<S>>(
         connections: ClientConnections::new(lanes.is_some()),
     };
     let credentials = endpoint.credentials.clone();
-    let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
+    let mut handshakes = Handshakes {
+        endpoint,
+        offer,
+        limit: max_handshakes(),
+        tasks: JoinSet::new(),
+        by_age: VecDeque::new(),
+    };
     let mut connections = JoinSet::new();
     loop {
         let full_until = handshakes.full_until();
@@ -212,6 +222,7 @@ async fn next_socket(listeners: &[TcpListener], not_before: Option<Instant>) -> 
 struct Handshakes {
     endpoint: Endpoint,
     offer: Offered,
+    limit: usize,
     tasks: JoinSet<Option<Accepted>>,
     by_age: VecDeque<(Instant, AbortHandle)>,
 }
@@ -219,13 +230,16 @@ struct Handshakes {
 impl Handshakes {
     /// If the limit is reached, the time from which the oldest handshake may be closed.
     fn full_until(&mut self) -> Option<Instant> {
-        self.by_age.retain(|(_, task)| !task.is_finished());
-        let (began, _) = self.by_age.front().filter(|_| self.by_age.len() >= MAX_HANDSHAKES)?;
-        Some(*began + HANDSHAKE_GRACE)
+        while self.by_age.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
+        if self.by_age.len() >= self.limit {
+            self.by_age.retain(|(_, task)| !task.is_finished());
+        }
+        let (began, _) = self.by_age.front().filter(|_| self.by_age.len() >= self.limit)?;
+        Some(*began + Duration::from_secs(self.limit as u64) / CLOSED_HANDSHAKES_PER_SECOND)
     }
 
     fn begin(&mut self, socket: TcpStream) {
-        if self.by_age.len() >= MAX_HANDSHAKES
+        if self.by_age.len() >= self.limit
             && let Some((_, oldest)) = self.by_age.pop_front()
         {
             oldest.abort();

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::Backoff;
 use crate::manager::{Manager, Request, Response};
 use crate::{LeaderClient, conditions};
 
@@ -22,7 +23,7 @@ const RELEASE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that has sent no report for this long counts as stopped.
 pub const RELEASE_REPORT_LIFETIME: Duration = Duration::from_secs(6);
 /// The pause between reports while a node waits for its first answer.
-const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const FIRST_REPORT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(600));
 /// A list of nodes in a message names this many.
 const MAX_NAMED: usize = 10;
 
@@ -213,6 +214,7 @@ impl LevelFollower {
     }
 
     async fn report_release_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
+        let mut backoff = FIRST_REPORT_BACKOFF;
         loop {
             let deadline = Instant::now() + RELEASE_REPORT_LIFETIME;
             let answer = managers.round(&self.request(), RELEASE_REPORT_INTERVAL, deadline).await;
@@ -221,7 +223,7 @@ impl LevelFollower {
                     self.learn(level);
                     RELEASE_REPORT_INTERVAL
                 }
-                _ if self.level().is_none() => FIRST_RETRY_PAUSE,
+                _ if self.level().is_none() => backoff.next_pause(),
                 _ => RELEASE_REPORT_INTERVAL / 2,
             };
             sleep(pause).await;

@@ -3,24 +3,21 @@
 
 use std::time::{Duration, Instant};
 
-use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::{Backoff, LeaderClient, runtime};
 
 use crate::{Error, Result, interrupt};
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const MAX_PAUSE: Duration = Duration::from_millis(500);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Thousands of hosts may start at once.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(800));
 
 /// Returns once the root volume has a leader, which it can have only after the cluster has formed.
 pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -> Result<()> {
-    let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+    let (began, mut backoff) = (Instant::now(), BACKOFF);
     loop {
-        let obstacle = match managers.call_blocking(
-            &Request::Metas,
-            ATTEMPT_TIMEOUT,
-            Instant::now() + ATTEMPT_TIMEOUT,
-        ) {
+        let round = managers.round(&Request::Metas, ATTEMPT_TIMEOUT, Instant::now() + ATTEMPT_TIMEOUT);
+        let obstacle = match runtime().block_on(round) {
             Ok(Response::Metas(metas))
                 if metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) =>
             {
@@ -34,7 +31,6 @@ pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -
             return Err(Error::timed_out(format!("gave up after {} s: {obstacle}", limit.as_secs())));
         }
         interrupt::check()?;
-        std::thread::sleep(pause);
-        pause = MAX_PAUSE.min(2 * pause);
+        std::thread::sleep(backoff.next_pause());
     }
 }

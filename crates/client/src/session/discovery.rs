@@ -36,7 +36,7 @@ impl Discovery {
 
     /// Changes nothing unless a manager answers.
     pub async fn refresh(&self, managers: &LeaderClient<Manager>) {
-        let answer = managers.call(&Request::Metas, CALL_TIMEOUT, Instant::now() + CALL_TIMEOUT).await;
+        let answer = managers.round(&Request::Metas, CALL_TIMEOUT, Instant::now() + CALL_TIMEOUT).await;
         let Ok(Response::Metas(listed)) = answer else { return };
         let addresses = self.known.lock().update(&listed, &self.servers[0].connected(), Moment::now());
         for servers in &self.servers {

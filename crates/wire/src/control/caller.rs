@@ -24,20 +24,24 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::{Frame, FrameHeader, Kind, Outbox, OutboxWriter};
 use super::{MAX_CALLS, Service};
+use crate::coarse_timer::{TICK, sleep_roughly};
 use crate::encoding::{DecodeError, decode};
 use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::{self, Purpose, Stream};
-use crate::{Endpoint, Error, Expiry, OLDEST_PROTOCOL_VERSION, runtime};
+use crate::{Backoff, Endpoint, Error, Expiry, OLDEST_PROTOCOL_VERSION, runtime};
 
 /// Silence is counted in timer ticks, not by the clock, so that a pause of this process is not taken for a silent
 /// server.
-const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
 /// A silent connection is closed after this long, which bounds how late a request can still be delivered.
 const MAX_SILENT_WAIT: Duration = Duration::from_secs(10);
 const SILENT: &str = "it has gone silent";
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
+/// For a server that keeps closing handshakes, as it does when too many arrive at once.
+const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
+/// A busy server is silent too, and cannot finish a short handshake. Endless ones would keep it busy for good.
+const SHORT_HANDSHAKES: usize = 2;
 
 /// Talks to one server. Clones share the connection, which closes with the last of them.
 pub struct Caller<S> {
@@ -174,16 +178,20 @@ impl<S: Service> Caller<S> {
 
     fn connection(&self) -> Arc<Connection> {
         let mut current = self.link.current.lock();
-        let mut dial_at = Instant::now();
+        let (mut dial_at, mut backoff) = (Instant::now(), REDIAL_BACKOFF);
         if let Some((connection, _)) = &*current {
-            if connection.failure().is_none() {
-                return connection.clone();
+            match connection.failure() {
+                None => return connection.clone(),
+                Some(Error::Busy { .. }) => {
+                    backoff = connection.backoff;
+                    dial_at += backoff.next_pause();
+                }
+                Some(_) => dial_at = dial_at.max(connection.dial_at + REDIAL_INTERVAL),
             }
-            dial_at = dial_at.max(connection.dial_at + REDIAL_INTERVAL);
         }
         let expiry = self.link.endpoint.credentials.claims().expiry;
         let (connection, outbox_writer) =
-            Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at, expiry);
+            Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at, backoff, expiry);
         let task =
             runtime().spawn(connection.clone().run(self.link.endpoint.clone(), S::NAME, outbox_writer));
         *current = Some((connection.clone(), task.abort_handle()));
@@ -219,6 +227,7 @@ struct Connection {
     address: SocketAddr,
     max_frame_bytes: usize,
     dial_at: Instant,
+    backoff: Backoff,
     /// The expiry of the credentials with which this process opened the connection.
     expiry: Expiry,
     status: watch::Sender<Status>,
@@ -248,6 +257,7 @@ impl Connection {
         address: SocketAddr,
         max_frame_bytes: usize,
         dial_at: Instant,
+        backoff: Backoff,
         expiry: Expiry,
     ) -> (Arc<Self>, OutboxWriter) {
         let (outbox, outbox_writer) = Outbox::new(max_frame_bytes);
@@ -255,6 +265,7 @@ impl Connection {
             address,
             max_frame_bytes,
             dial_at,
+            backoff,
             expiry,
             status: watch::Sender::new(Status::Dialing),
             protocol_version: AtomicU16::new(0),
@@ -397,19 +408,23 @@ impl Connection {
                     sleep(TICK).await;
                 }
             };
-            let replacement = async |time_limit| {
+            let replacement = async |time_limit, attempts| {
                 let dial =
                     || handshake::dial(endpoint, self.address, Purpose::Control { service: service.into() });
-                while !matches!(timeout(time_limit, dial()).await, Ok(Ok(_))) {
+                for _ in 0..attempts {
+                    if matches!(timeout(time_limit, dial()).await, Ok(Ok(_))) {
+                        return true;
+                    }
                     sleep(REDIAL_INTERVAL).await;
                 }
+                false
             };
             tokio::select! {
                 () = recovery => self.status.send_replace(Status::Open),
                 // A slow link needs a long timeout for the handshake. Short attempts run beside it, because a handshake
                 // that was lost in a partition would delay noticing that the partition has ended.
-                _ = timeout(MAX_SILENT_WAIT, replacement(MAX_SILENT_WAIT)) => return,
-                () = replacement(2 * TICK) => return,
+                _ = timeout(MAX_SILENT_WAIT, replacement(MAX_SILENT_WAIT, usize::MAX)) => return,
+                true = replacement(2 * TICK, SHORT_HANDSHAKES) => return,
             };
         }
     }
@@ -421,7 +436,7 @@ impl Connection {
             while !self.expects_traffic.load(Relaxed) && self.waiting.lock().is_empty() {
                 self.wake_watchdog.notified().await;
             }
-            sleep(TICK).await;
+            sleep_roughly(TICK).await;
             if self.has_received.swap(false, Relaxed) {
                 silent_ticks = 0;
                 self.expects_traffic.store(false, Relaxed);

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Caller, LeaderClient, Service};
 use crate::Endpoint;
+use crate::coarse_timer::sleep_roughly;
 use crate::manager::{self, Manager, ServiceKind};
 use crate::meta::Meta;
 
@@ -161,7 +162,7 @@ impl<S: Elected> LeaderClient<S> {
             let check_ins = addresses.iter().map(|&address| group.check_in_with(self.caller(address)));
             let change = async {
                 while sorted_addresses() == addresses {
-                    sleep(RETRY_INTERVAL).await;
+                    sleep_roughly(RETRY_INTERVAL).await;
                 }
             };
             tokio::select! {
@@ -196,7 +197,7 @@ impl CheckInGroup<'_> {
         let reports = async {
             let report = manager::Request::Unreachable(S::KIND, caller.address());
             loop {
-                sleep(REPORT_INTERVAL).await;
+                sleep_roughly(REPORT_INTERVAL).await;
                 if Moment::now() - *answered_at.lock() > REPORT_AFTER {
                     let _ =
                         self.managers.round(&report, REPORT_INTERVAL, Instant::now() + REPORT_AFTER).await;

@@ -154,8 +154,12 @@ impl Credentials {
     /// Returns once the peer may no longer keep its connection.
     pub(crate) async fn until_refused(&self, peer: &Peer) {
         while self.accepts(peer) {
-            let left = Some(peer.expiry.left()).filter(|_| peer.role != Role::Server);
-            tokio::time::sleep(left.map_or(CHECK_INTERVAL, |left| left.min(CHECK_INTERVAL))).await;
+            match peer.expiry.left() {
+                left if left < 2 * CHECK_INTERVAL && peer.role != Role::Server => {
+                    tokio::time::sleep(left.min(CHECK_INTERVAL)).await
+                }
+                _ => crate::coarse_timer::sleep_roughly(CHECK_INTERVAL).await,
+            }
         }
     }
 

@@ -145,7 +145,9 @@ fn garbage_before_the_handshake_harms_nothing() {
 fn idle_strangers_neither_stay_nor_lock_others_out() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
-    let idle: Vec<_> = (0..700).map(|_| TcpStream::connect(server.address()).unwrap()).collect();
+    let idle: Vec<_> = (0..crate::listener::max_handshakes() + 188)
+        .map(|_| TcpStream::connect(server.address()).unwrap())
+        .collect();
     cluster.assert_serves(server.address());
     idle.into_iter().for_each(assert_closed);
 }
