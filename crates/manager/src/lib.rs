@@ -14,6 +14,7 @@ mod page;
 mod page_rate;
 mod partitioned_hosts;
 pub mod planner;
+mod planner_queue;
 mod published;
 pub mod restore;
 mod service;

@@ -1,7 +1,7 @@
 //! Handles the manager's requests, and checks that the caller's role allows each.
 
 use std::collections::{BTreeMap, HashSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use crate::node_conditions::NodeConditions;
 use crate::page_rate::PageRate;
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
+use crate::planner_queue::PlannerQueue;
 use crate::unreachable::Reports;
 use crate::volume_bytes::VolumeBytes;
 
@@ -34,10 +35,6 @@ const MAX_METAS: usize = 4096;
 /// How many times to check whether an order has been committed, before telling the caller to ask again.
 const ORDER_CHECKS: usize = 50;
 
-/// Hosts share these by their addresses.
-const REQUEST_QUEUES: usize = 251;
-/// The clients at one address share these by their ports. There may be thousands, as behind a gateway.
-const QUEUES_PER_HOST: usize = 17;
 /// A whole rack may be partitioned, and its hosts must not hide the other warnings.
 const MAX_HOSTS_NAMED: usize = 8;
 
@@ -52,9 +49,7 @@ pub struct Service {
     partitioned_hosts: PartitionedHosts,
     node_conditions: NodeConditions,
     statuses: Cached<Option<Status>>,
-    /// Everything but a heartbeat waits in one of its host's queues first, so a heartbeat finds at most one request of each
-    /// queue ahead. A queue passes one request for each turn of the scheduler, so one for all would fall behind for good.
-    request_queues: Vec<[tokio::sync::Mutex<()>; QUEUES_PER_HOST]>,
+    planner: PlannerQueue,
     page_rate: PageRate,
 }
 
@@ -78,19 +73,18 @@ impl Handler<Manager> for Service {
             (Request::ReportRelease(report), role)
                 if role == Role::Server || report.reporter == Reporter::Client =>
             {
-                self.with_planner(&peer, |planner, now| {
-                    planner.report_release(&report, peer.address.ip(), now)
-                })
-                .await
+                self.planner
+                    .run(move |planner, now| planner.report_release(&report, peer.address.ip(), now))
+                    .await
             }
             (Request::AskToReformat(target), Role::Server) => {
-                self.with_planner(&peer, |planner, now| planner.allow_reformat(target, now)).await
+                self.planner.run(move |planner, now| planner.allow_reformat(target, now)).await
             }
             (Request::Admin(order), Role::Admin) => {
-                self.durably(&peer, |planner, now| planner.admin(&order, now)).await
+                self.durably(|planner, now| planner.admin(&order, now)).await
             }
             (Request::RecordVolume(volume, lineage), Role::Server | Role::Admin) => {
-                self.durably(&peer, |planner, _| planner.record_volume(volume, lineage)).await
+                self.durably(|planner, _| planner.record_volume(volume, lineage)).await
             }
             (
                 Request::Status
@@ -101,34 +95,34 @@ impl Handler<Manager> for Service {
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(leadership, server), _) => {
-                let note = |planner: &mut Planner, now| {
+                let note = move |planner: &mut Planner, now| {
                     if peer.role == Role::Server {
                         planner.note_missed(leadership, server, now);
                     }
                     now
                 };
-                let now = self.with_planner(&peer, note).await;
+                let now = self.planner.run(note).await;
                 now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
                     .map(|()| Response::Done)
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
-                let up = self.with_planner(&peer, |planner, now| (planner.up_among(&servers), now)).await;
+                let up = self.planner.run(move |planner, now| (planner.up_among(&servers), now)).await;
                 up.map(|(up, now)| self.partitioned_hosts.record(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
             }
             (Request::ReportConditions { node, conditions }, _) => {
                 self.node_conditions.record(&peer, &node, &conditions, Moment::now());
-                self.with_planner(&peer, |_, _| Response::Done).await
+                self.leadership.published().map(|_| Response::Done)
             }
             (Request::Volume(volume), _) => {
-                self.with_planner(&peer, |planner, _| planner.recall_volume(volume)).await
+                self.planner.run(move |planner, _| planner.recall_volume(volume)).await
             }
             (Request::Table { since, known }, _) => self.page(since, known).await,
             (Request::Chains(ids), _) => {
                 self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
             }
-            (Request::Era, _) => self.with_planner(&peer, |planner, _| Response::Era(planner.era())).await,
+            (Request::Era, _) => self.planner.run(move |planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => self
                 .leadership
@@ -163,6 +157,7 @@ fn within(scope: &Scope, mut metas: Vec<MetaServer>) -> Vec<MetaServer> {
 impl Service {
     pub fn new(leadership: Arc<Leadership>, store: catena_store::Role) -> Self {
         Self {
+            planner: PlannerQueue::start(leadership.clone()),
             leadership,
             store,
             metas: Mutex::default(),
@@ -173,7 +168,6 @@ impl Service {
             partitioned_hosts: PartitionedHosts::default(),
             node_conditions: NodeConditions::default(),
             statuses: Cached::default(),
-            request_queues: std::iter::repeat_with(Default::default).take(REQUEST_QUEUES).collect(),
             page_rate: PageRate::default(),
         }
     }
@@ -189,25 +183,11 @@ impl Service {
         Some(Response::Table(self.leadership.published()?.page(since, known).into()))
     }
 
-    async fn with_planner<T>(&self, peer: &Peer, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
-        let host = match peer.address.ip() {
-            IpAddr::V4(address) => u128::from(address.to_bits()),
-            IpAddr::V6(address) => address.to_bits(),
-        };
-        let queues = &self.request_queues[(host % REQUEST_QUEUES as u128) as usize];
-        let _guard = queues[usize::from(peer.address.port()) % QUEUES_PER_HOST].lock().await;
-        self.leadership.while_leading(act)
-    }
-
     /// Repeats an order until the planner says that it has been committed or refused, for up to
     /// `ORDER_CHECKS` tries.
-    async fn durably(
-        &self,
-        peer: &Peer,
-        order: impl Fn(&mut Planner, Moment) -> Response,
-    ) -> Option<Response> {
+    async fn durably(&self, order: impl Fn(&mut Planner, Moment) -> Response) -> Option<Response> {
         for _ in 0..ORDER_CHECKS {
-            match self.with_planner(peer, &order).await? {
+            match self.leadership.while_leading(&order)? {
                 Response::NotYet => tokio::time::sleep(PLAN_INTERVAL).await,
                 answer => return Some(answer),
             }
