@@ -61,7 +61,6 @@ def fill_file_systems_and_indexes(lab):
         drop_preallocation_of_index(lab, server)
 
 
-@known_issue("full-index-stops-reads", sometimes=True)
 def test_a_file_can_be_read_after_a_full_index_has_refused_a_write_to_it(lab):
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -72,7 +71,6 @@ def test_a_file_can_be_read_after_a_full_index_has_refused_a_write_to_it(lab):
     expect(found in (b"old", b"new"), f"a read gives {summary(found)}")
 
 
-@known_issue("full-index-stops-reads", sometimes=True)
 def test_drives_with_full_indexes_serve_reads_after_a_power_cut(lab):
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -87,13 +85,7 @@ def test_drives_with_full_indexes_serve_reads_after_a_power_cut(lab):
     expect(found == b"old", f"a read gives {summary(found)}")
 
 
-@pytest.mark.parametrize(
-    "full",
-    [
-        "data",
-        pytest.param("index", marks=known_issue("restored-drive-brings-back-a-failed-write", sometimes=True)),
-    ],
-)
+@pytest.mark.parametrize("full", ["data", "index"])
 def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab, full):
     lab.up(cache_mib=0)
     old, new = os.urandom(CHUNK), os.urandom(MIB)

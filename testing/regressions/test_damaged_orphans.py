@@ -12,7 +12,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -149,11 +148,6 @@ def expect_the_bytes_beside(write):
     )
 
 
-# On a busy machine, a fault can come too early or too late to do harm.
-SOMETIMES_SPREADS = known_issue("bad-copy-of-an-unfinished-write-spread", sometimes=True)
-
-
-@SOMETIMES_SPREADS
 def test_an_unfinished_write_that_goes_bad_after_its_drive_was_opened_replaces_no_good_bytes(lab):
     write = restart_only_the_head(lab, is_corrupt=False)
     head, *others = write.members
@@ -162,7 +156,6 @@ def test_an_unfinished_write_that_goes_bad_after_its_drive_was_opened_replaces_n
     expect_the_bytes_beside(write)
 
 
-@SOMETIMES_SPREADS
 def test_a_trusted_drives_bad_copy_of_an_unfinished_write_replaces_no_good_bytes_of_a_late_drive(lab):
     write = restart_only_the_head(lab, is_corrupt=True)
     _, middle, tail = write.members
@@ -178,11 +171,29 @@ def test_a_trusted_drives_bad_copy_of_an_unfinished_write_replaces_no_good_bytes
     expect_the_bytes_beside(write)
 
 
-@SOMETIMES_SPREADS
+def test_a_bad_copy_of_an_unfinished_write_waits_visibly_until_the_absent_drive_is_forgotten(lab):
+    write = restart_only_the_head(lab, is_corrupt=True)
+    _, middle, tail = write.members
+    lab.each("wipe", tail)
+    lab.each("start", tail)
+
+    def trust() -> bool:
+        lab.admin("trust", "--drives-are-current", check=False)
+        return f"answer from drive 0 of {middle}" in " ".join(lab.admin("status", check=False).stdout.split())
+
+    expect(eventually(trust, 40), "the status does not name the drive that the write waits for")
+    read = in_thread(write.read, OFFSET, 4 * KIB)
+    report = lab.admin("fsck", check=False)
+    expect(report.status != 0 and "/file" in report.stdout, f"fsck says: {report.stdout}")
+    expect(not read.has_ended(), f"the bad block reads as {summary(read.outcome(0))}")
+    lab.admin("forget", middle)
+    expect(isinstance(read.outcome(60), OSError), f"the bad block reads as {summary(read.outcome(0))}")
+
+
 def test_a_restart_while_a_bad_copy_of_an_unfinished_write_is_checked_replaces_no_good_bytes(lab):
     write = restart_only_the_head(lab, is_corrupt=True)
     head, middle, tail = write.members
-    # The check waits 15 s for the tail's answer.
+    # The check waits for the tail's answer.
     lab.do("cut", head, "--from", tail)
     lab.each("start", middle)
     eventually(lambda: lab.chain("file")["joiner"], 10)
@@ -195,7 +206,6 @@ def test_a_restart_while_a_bad_copy_of_an_unfinished_write_is_checked_replaces_n
 
 
 # The power must fail before the head has recorded the commit, which takes it 50 ms.
-@known_issue("bad-copy-of-an-unfinished-write-spread", sometimes=True)
 def test_a_synced_write_that_a_late_drive_has_outlives_trust_in_a_bad_copy_and_an_old_one(lab):
     lab.up("--flag=mount=--cache-mib=0", cache_mib=0)
     old, patch = os.urandom(MIB), os.urandom(512 * KIB)

@@ -1,8 +1,8 @@
 //! The boundary between a replica and whatever drives it.
 
 use catena_types::{
-    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, TargetId,
-    Version, Write,
+    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
+    Write,
 };
 
 use crate::{CopyScope, Envelope};
@@ -52,6 +52,8 @@ pub enum Event {
     /// An [`Action::Abort`] is durable, or the driver has given up the [`Action::Stage`] of a write that has become an orphan,
     /// or an [`Action::CheckOrphan`] has durably dropped the version.
     Aborted { chunk: ChunkId },
+    /// An [`Action::CheckOrphan`] lacks an answer that it needs. The replica repeats it later.
+    Undecided { chunk: ChunkId },
     /// An [`Action::Install`] is durable, or found no room and changed nothing.
     Installed { chunk: ChunkId, fitted: bool },
     /// Due every [`crate::TICK`].
@@ -77,9 +79,9 @@ pub enum Action {
     Stage { chunk: ChunkId, state: ChunkState, patch: Patch, payload: Payload },
     /// Drop a staged version durably, then report [`Event::Aborted`].
     Abort { chunk: ChunkId, version: Version },
-    /// Drop a damaged orphan if the other drives cannot supply its bad blocks, and one of `heirs` never staged it. Then
-    /// report [`Event::Aborted`], and otherwise [`Event::Staged`].
-    CheckOrphan { chunk: ChunkId, version: Version, heirs: Vec<TargetId> },
+    /// Verify the blocks that an orphan has changed, and report [`Event::Staged`] if the drives have them all between them.
+    /// Otherwise carry out the [`crate::Verdict`], and report that, [`Event::Aborted`] or [`Event::Undecided`].
+    CheckOrphan { chunk: ChunkId, version: Version },
     /// Atomically replace every version of the chunk, staged or committed, then report [`Event::Installed`].
     Install { chunk: ChunkId, state: Option<ChunkState>, scope: CopyScope, payload: Payload },
 }

@@ -168,8 +168,7 @@ impl Replica {
         {
             join.unanswered_ticks = join.unanswered_ticks.saturating_add(1);
             self.per_version.broken |= join.unanswered_ticks >= GIVE_UP_AFTER_TICKS;
-            // The copy may be waiting for the write: a tail repairs its copy from a member of the previous release only
-            // while the chunk is clean. The write commits once this joiner has left.
+            // The tail may be unable to read or repair its copy. The write commits once this joiner has left.
             self.per_version.broken |= join.holds_write_in_vain() && self.chain.takes_writes();
         }
     }

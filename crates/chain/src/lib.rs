@@ -25,13 +25,14 @@
 //! 5. **One version at a time.** A replica handles a message only at the sender's chain version.
 //!
 //! `head` orders writes, `propagate` carries them down the chain, `read` answers reads, and `join` and
-//! `source` are the two ends of a resync.
+//! `source` are the two ends of a resync. `orphan` judges a pending write that is damaged.
 
 mod earlier_writers;
 mod event;
 mod head;
 mod join;
 mod message;
+mod orphan;
 mod propagate;
 mod read;
 mod replica;
@@ -39,4 +40,5 @@ mod source;
 
 pub use event::{Action, Event, Index, Ticket};
 pub use message::{CopyScope, Envelope, Message, Stage};
+pub use orphan::{Fate, Verdict};
 pub use replica::{Limits, Replica, TICK};

@@ -21,13 +21,14 @@ const BULK_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 const MIN_BULK_BYTES: u32 = 1 << 20;
 /// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
+const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A version of a chunk that is staged here and not yet committed here.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Pending {
     pub state: ChunkState,
     /// What is needed to forward the write. A write without it is an *orphan*: it is left over from before a restart or
-    /// an eviction, and may or may not have been committed. A chain's only member commits its orphans. A joiner asks a
+    /// an eviction, and may or may not have been committed. A chain's only member verifies and commits its orphans. A joiner asks a
     /// member about each of its own, and commits or replaces it.
     body: Option<Body>,
     durable: bool,
@@ -36,9 +37,9 @@ pub(crate) struct Pending {
     /// This replica has passed the commit on, or may have, so the version may be committed further down the chain.
     commit_passed: bool,
     aborting: bool,
-    /// An orphan whose new blocks did not all read back. A commit would replace the other copies' good blocks with lost
-    /// ones, so the only member first finds out whether the write can have been acknowledged.
-    pub is_damaged: bool,
+    /// An [`Action::CheckOrphan`] is outstanding. The version does not count as durable meanwhile.
+    is_being_checked: bool,
+    pub check_again_at: Option<Moment>,
     pub writer: Option<Ticket>,
     pub readers: Vec<WaitingRead>,
 }
@@ -61,7 +62,8 @@ impl Pending {
             commit_arrived: false,
             commit_passed: !Bug::CleanAfterRestart.is_on(),
             aborting: false,
-            is_damaged: false,
+            is_being_checked: false,
+            check_again_at: None,
             writer: None,
             readers: Vec::new(),
         }
@@ -80,11 +82,6 @@ impl Pending {
     /// An orphan that the disk is not working on.
     pub fn is_idle_orphan(&self) -> bool {
         self.is_orphan() && self.durable && !self.aborting
-    }
-
-    /// Whether an [`Action::CheckOrphan`] is outstanding.
-    pub fn is_being_checked(&self) -> bool {
-        self.is_damaged && !self.durable
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -220,10 +217,27 @@ impl Replica {
 
     pub(crate) fn staged(&mut self, step: &mut Step, chunk: ChunkId) {
         let pending = self.pending.get_mut(&chunk).expect("a write stays pending until it is durable");
-        (pending.durable, pending.is_damaged) = (true, false);
+        pending.durable = true;
+        let has_passed_check = std::mem::take(&mut pending.is_being_checked);
         if pending.aborting {
             step.actions.push(Action::Abort { chunk, version: pending.state.version });
+        } else if has_passed_check && self.is_member() && !self.is_frozen() {
+            self.commit(step, chunk);
         } else {
+            self.advance(step, chunk);
+        }
+    }
+
+    pub(crate) fn undecided(&mut self, step: &mut Step, chunk: ChunkId) {
+        let orphan = self.pending.get_mut(&chunk).expect("an orphan stays pending while it is checked");
+        (orphan.durable, orphan.is_being_checked) = (true, false);
+        orphan.check_again_at = Some(step.now + ORPHAN_CHECK_INTERVAL);
+    }
+
+    pub(crate) fn repeat_orphan_checks(&mut self, step: &mut Step) {
+        let take_due =
+            |(&chunk, it): (_, &mut Pending)| it.check_again_at.take_if(|at| *at <= step.now).map(|_| chunk);
+        for chunk in Vec::from_iter(self.pending.iter_mut().filter_map(take_due)) {
             self.advance(step, chunk);
         }
     }
@@ -293,13 +307,11 @@ impl Replica {
         if pending.is_orphan() {
             // An orphan has no bytes to send on. A joiner gets this replica's list of chunks only after all orphans are
             // resolved, so it will copy this version then.
-            let heirs = &self.per_version.dropped_heirs;
-            if is_member && pending.is_damaged && !heirs.is_empty() {
-                pending.durable = false;
-                let (version, heirs) = (pending.state.version, heirs.clone());
-                step.actions.push(Action::CheckOrphan { chunk, version, heirs });
-            } else if is_member {
+            if is_member && Bug::OrphanCommittedUnread.is_on() {
                 self.commit(step, chunk);
+            } else if is_member {
+                (pending.durable, pending.is_being_checked) = (false, true);
+                step.actions.push(Action::CheckOrphan { chunk, version: pending.state.version });
             }
         } else if successor.is_none() {
             self.commit(step, chunk);

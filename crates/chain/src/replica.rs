@@ -76,9 +76,6 @@ pub(crate) struct PerVersion {
     pub unanswered_ticks: u32,
     /// A request is waiting until the manager drops the chain's heirs.
     pub blocked_by_heirs: bool,
-    /// The heirs that this version has dropped at this replica's request. They have every write that was acknowledged
-    /// or read before it.
-    pub dropped_heirs: Vec<TargetId>,
     /// The replica cannot continue at this chain version. It serves nothing, and reports that to the manager.
     pub broken: bool,
 }
@@ -119,14 +116,6 @@ impl Replica {
         Self { limits, ..self }
     }
 
-    /// Names the orphans that have a bad block among those that they changed. See [`Action::CheckOrphan`].
-    pub fn with_damaged_orphans(mut self, chunks: impl IntoIterator<Item = ChunkId>) -> Self {
-        for chunk in chunks {
-            self.pending.entry(chunk).and_modify(|orphan| orphan.is_damaged = true);
-        }
-        self
-    }
-
     /// Handles one event, and returns the actions that the driver must perform.
     ///
     /// `now` must be read after the driver has locked the replica: the lease is checked at that moment, and the version
@@ -143,6 +132,7 @@ impl Replica {
             Event::Peer { envelope, payload } => self.receive(step, envelope, payload),
             Event::Staged { chunk } => self.staged(step, chunk),
             Event::Aborted { chunk } => self.aborted(step, chunk),
+            Event::Undecided { chunk } => self.undecided(step, chunk),
             Event::Installed { chunk, fitted } => self.installed(step, chunk, fitted),
             Event::Tick => self.tick(step),
         }
@@ -158,6 +148,7 @@ impl Replica {
     /// Whether a tick would do nothing and no disk action is outstanding.
     pub fn is_idle(&self) -> bool {
         self.pending.values().all(|pending| pending.is_idle_orphan() && pending.readers.is_empty())
+            && self.pending.values().all(|pending| pending.check_again_at.is_none())
             && self.installing.is_empty()
             && self.per_version.join.is_none()
             && self.early.is_empty()
@@ -200,9 +191,7 @@ impl Replica {
         if chain.version <= self.chain.version {
             return;
         }
-        let heirs = std::mem::replace(&mut self.chain, chain).heirs;
-        let dropped_heirs = if self.per_version.blocked_by_heirs { heirs } else { Vec::new() };
-        self.per_version = PerVersion { dropped_heirs, ..PerVersion::default() };
+        (self.chain, self.per_version) = (chain, PerVersion::default());
         if !self.is_head() {
             self.redirect_writers(step);
         }
@@ -282,6 +271,7 @@ impl Replica {
     fn tick(&mut self, step: &mut Step) {
         self.early.retain(|(arrived, ..)| step.now - *arrived < EARLY_WAIT);
         self.probe_overdue(step);
+        self.repeat_orphan_checks(step);
         self.tick_readers(step);
         self.count_source_silence();
     }

@@ -54,7 +54,7 @@ impl Replica {
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
         let is_blocked = is_live && pending.is_some() && self.is_frozen() && !self.keeps_heirs_during_copy();
         self.per_version.blocked_by_heirs |= is_blocked;
-        let is_being_checked = self.pending.get(&chunk).is_some_and(Pending::is_being_checked);
+        let is_being_checked = !self.is_frozen() && self.pending.get(&chunk).is_some_and(Pending::is_orphan);
         if is_blocked || is_being_checked || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }

@@ -4,6 +4,7 @@
 //! retry. That is correct only if a client's writes to one chunk reach the chain in the order of their numbers. So a
 //! write first takes the chunk's permit, and only then gets its number.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
@@ -44,9 +45,11 @@ pub struct Change<'a> {
 }
 
 pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Result<Version, Error> {
-    let outcome = write_with_retries(shared, change, deadline, RETRY_WHEN_FULL_FOR);
-    if matches!(outcome, Err(Error::Refused { refusal: Refusal::NoSpace, .. })) {
-        supersede(shared, change, deadline);
+    let was_refused = Cell::new(false);
+    let outcome = write_with_retries(shared, change, deadline, RETRY_WHEN_FULL_FOR, &was_refused);
+    let has_no_space = matches!(outcome, Err(Error::Refused { refusal: Refusal::NoSpace, .. }));
+    if has_no_space && was_refused.get() && !cancel(shared, change, deadline) {
+        return Err(Error::Indeterminate { chunk: change.chunk });
     }
     outcome
 }
@@ -54,12 +57,17 @@ pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Res
 /// The members in front of a full drive stage a write before they drop it. If one of them is later restored to that
 /// moment, it has the chunk's newest version, and the write would take effect after all. So before the failure is
 /// reported, the chunk gets a newer version with its old bytes, which needs no space for data.
-fn supersede(shared: &Shared, failed: Change<'_>, deadline: Deadline<'_>) {
-    if !failed.payload.bytes().is_empty() {
-        let operation = Operation::Patch { patch: Patch::overwrite(0, 0), create: false };
-        let change = Change { operation, payload: &Payload::default(), ..failed };
-        let _ = write_with_retries(shared, change, deadline.without_waiting_for_copies(), Duration::ZERO);
-    }
+/// Returns whether the write can no longer come back.
+fn cancel(shared: &Shared, failed: Change<'_>, deadline: Deadline<'_>) -> bool {
+    let operation = Operation::Patch { patch: Patch::overwrite(0, 0), create: false };
+    let change = Change { operation, payload: &Payload::default(), ..failed };
+    let deadline = deadline.without_waiting_for_copies();
+    failed.payload.bytes().is_empty()
+        || matches!(
+            write_with_retries(shared, change, deadline, Duration::ZERO, &Cell::default()),
+            // No file names an absent chunk, and a fence is itself a later write.
+            Ok(_) | Err(Error::Refused { refusal: Refusal::Absent | Refusal::Fenced, .. })
+        )
 }
 
 fn write_with_retries(
@@ -67,6 +75,7 @@ fn write_with_retries(
     change: Change<'_>,
     deadline: Deadline<'_>,
     retry_when_full_for: Duration,
+    was_refused_for_space: &Cell<bool>,
 ) -> Result<Version, Error> {
     let permit = shared.write_permits.take(change.chain, change.chunk, deadline)?;
     let mut writing = Writing {
@@ -82,6 +91,7 @@ fn write_with_retries(
         corrupt_refusals: 0,
         first_found_full: None,
         retry_when_full_for,
+        was_refused_for_space,
     };
     let mut backoff = Backoff::default();
     loop {
@@ -126,6 +136,8 @@ struct Writing<'a> {
     corrupt_refusals: u32,
     first_found_full: Option<Instant>,
     retry_when_full_for: Duration,
+    /// The chain has answered `NoSpace`, so some of its members may have staged the write.
+    was_refused_for_space: &'a Cell<bool>,
 }
 
 impl<'a> Writing<'a> {
@@ -152,6 +164,7 @@ impl<'a> Writing<'a> {
         }
         self.in_doubt |= leaves_in_doubt(&call_outcome);
         if let CallOutcome::Answered(Response::Refused(refusal)) = call_outcome {
+            self.was_refused_for_space.update(|was| was || refusal == Refusal::NoSpace);
             self.refused(refusal)?;
         }
         self.shared.counters.lock().write_retries += 1;

@@ -150,8 +150,8 @@ impl Drive {
         });
         let token = engine.watermark.as_ref().map_or_else(rand::random, |watermark| watermark.token);
         if options.preallocate {
-            engine.preallocate_log()?;
-            engine.preallocate_index()?;
+            engine.make_room_in_log()?;
+            engine.preallocate_beside_log()?;
         }
         engine.measure()?;
         let engine = Arc::new(engine);
@@ -335,6 +335,9 @@ impl Drive {
         // Some devices compress or skip zeros, which would make the probe too fast.
         let mut noise = Buffer::new(bytes as usize);
         rand::fill(&mut noise[..]);
+        if engine.index.is_behind() {
+            return Err(Error::NoSpace);
+        }
         engine.reserve_space(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
         engine.write(&runs, &noise, WriteMode::Direct)?;
@@ -592,7 +595,11 @@ impl Drive {
         let idle = entry.staged.is_none()
             && catalog.catalog_entry(key).is_none_or(|catalog_entry| !catalog_entry.is_locked);
         let state = entry.committed.as_ref().map(|record| &record.state);
-        if idle && state.is_some_and(|state| state.deleted && state.version == version) {
+        // While the index is behind, the log's room is kept for fences. The scrubber finds the tombstone again.
+        if idle
+            && !self.engine.index.is_behind()
+            && state.is_some_and(|state| state.deleted && state.version == version)
+        {
             catalog.change_lazily(key, entry, Change::Replace(None));
             self.engine.log_wakeup.wake();
         }

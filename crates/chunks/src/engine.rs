@@ -9,11 +9,13 @@ use std::mem;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChainId, CheckKind, FormatLevel};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
 use crate::catalog::{Catalog, Ticket};
+use crate::disk::PAGE_BYTES;
 use crate::disk::data::{Data, FILE_STRIDE, WriteMode};
 use crate::disk::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::disk::runs::Run;
@@ -62,6 +64,8 @@ pub struct Engine {
     pub format_level: AtomicU16,
     pub watermark: Option<Watermark>,
     pub preallocates: bool,
+    /// How much of the ring, from its start, can be written on a full file system. All of it if nothing is preallocated.
+    pub allocated_log_pages: AtomicU64,
     failure: OnceLock<Error>,
     /// Last, so that the lock outlasts the index's final writes.
     pub directory: Directory,
@@ -93,7 +97,12 @@ impl Engine {
         let newest = NewestFile::open(&directory)?;
         newest.save(&index)?;
         let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);
+        let start = if index.is_behind() { summary.checkpointed } else { end };
+        let stored_pages = directory.open(LOG_FILE)?.stored_bytes()? / PAGE_BYTES as u64;
+        let allocated_log_pages =
+            if options.preallocate { stored_pages.min(log.pages()) } else { log.pages() };
         Ok(Self {
+            allocated_log_pages: allocated_log_pages.into(),
             catalog: Catalog::new(index.summary()?, index.volume_bytes()?, index.staged()?).into(),
             space: load_space(&index, &data, capacity)?.into(),
             data,
@@ -108,7 +117,7 @@ impl Engine {
             is_checkpoint_wanted: AtomicBool::new(false),
             batch_written: Condvar::new(),
             chunk_unlocked: Condvar::new(),
-            uncheckpointed: Uncheckpointed { start: end, end, changes: Vec::new() }.into(),
+            uncheckpointed: Uncheckpointed { start, end, changes: Vec::new() }.into(),
             checkpoint_lock: Mutex::default(),
             commit_sequence: end.batches.into(),
             format_level: directory.format_level().0.into(),
@@ -230,10 +239,14 @@ impl Engine {
             self.data.sync()?;
         }
         while !changes.is_empty() {
-            self.checkpoint_beyond(self.log.pages() / 2)?;
+            self.make_room_in_log()?;
             let end = self.uncheckpointed.lock().end;
-            let (count, end) =
-                self.log.append(end, &mem::replace(&mut batch_data, BatchData::EMPTY), &changes)?;
+            let (count, end) = self.log.append(
+                end,
+                self.free_log_pages(),
+                &mem::replace(&mut batch_data, BatchData::EMPTY),
+                &changes,
+            )?;
             let mut uncheckpointed = self.uncheckpointed.lock();
             uncheckpointed.changes.extend(changes.drain(..count));
             uncheckpointed.end = end;
@@ -246,6 +259,30 @@ impl Engine {
         Ok(())
     }
 
+    /// If the file system has no room for the rest of the ring, the log goes back to the ring's start early. Nothing may be
+    /// appended meanwhile.
+    pub fn make_room_in_log(&self) -> Result<()> {
+        let end = self.uncheckpointed.lock().end;
+        let is_cramped = !self.preallocate_log(end.pages)?;
+        if is_cramped && end.pages % self.log.pages() >= self.allocated_log_pages.load(Ordering::Relaxed) / 4
+        {
+            self.checkpoint_beyond(0)?;
+            if self.uncheckpointed_pages() == 0 {
+                self.uncheckpointed.lock().end = self.log.next_lap(end);
+                self.checkpoint_beyond(0)?;
+            }
+        }
+        self.checkpoint_beyond(self.log.pages() / 2)
+    }
+
+    /// How much the log can take before it needs a checkpoint, or more space in the file system.
+    pub fn free_log_pages(&self) -> u64 {
+        let Uncheckpointed { start, end, .. } = *self.uncheckpointed.lock();
+        let (ring, allocated) = (self.log.pages(), self.allocated_log_pages.load(Ordering::Relaxed));
+        let free = ring.saturating_sub(end.pages - start.pages);
+        if allocated < ring { free.min(allocated.saturating_sub(end.pages % ring)) } else { free }
+    }
+
     /// Checkpoints begin in the background at this many pages, well before writers must wait for one.
     pub fn checkpoint_pages(&self) -> u64 {
         self.log.pages() / 4
@@ -256,29 +293,43 @@ impl Engine {
         uncheckpointed.end.pages - uncheckpointed.start.pages
     }
 
-    /// Takes a checkpoint if more than `pages` of the log are waiting for one.
+    /// Takes a checkpoint if more than `pages` of the log are waiting for one. One that finds the file system full frees
+    /// none of the log, and no other begins until it has been completed.
     pub fn checkpoint_beyond(&self, pages: u64) -> Result<()> {
-        if self.uncheckpointed_pages() <= pages {
+        if self.uncheckpointed_pages() <= pages && !self.index.is_behind() {
             return Ok(());
         }
         let mut checkpointed = self.checkpoint_lock.lock();
         self.health()?;
+        if self.index.is_behind() {
+            if !self.fail_on_error(self.index.catch_up())? {
+                return Ok(());
+            }
+            self.free_log_before(self.fail_on_error(self.index.summary())?.checkpointed)?;
+        }
         if self.uncheckpointed_pages() > pages {
             let mut uncheckpointed = self.uncheckpointed.lock();
             let (changes, end) = (mem::take(&mut uncheckpointed.changes), uncheckpointed.end);
             drop(uncheckpointed);
             self.fail_on_error(self.data.sync())?;
             self.fail_on_error(self.index.checkpoint(&changes, end))?;
-            self.fail_on_error(self.log.sync_mirror_now())?;
-            self.fail_on_error(self.newest.save(&self.index))?;
             if self.preallocates {
                 self.fail_on_error(self.preallocate_index())?;
             }
             self.measure()?;
-            self.uncheckpointed.lock().start = end;
+            if !self.index.is_behind() || Bug::LogFreedBeforeIndex.is_on() {
+                self.free_log_before(end)?;
+            }
             *checkpointed += changes.len() as u64;
             self.catalog.lock().mark_checkpointed(*checkpointed);
         }
+        Ok(())
+    }
+
+    fn free_log_before(&self, checkpointed: Position) -> Result<()> {
+        self.fail_on_error(self.log.sync_mirror_now())?;
+        self.fail_on_error(self.newest.save(&self.index))?;
+        self.uncheckpointed.lock().start = checkpointed;
         Ok(())
     }
 }

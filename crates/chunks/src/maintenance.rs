@@ -128,7 +128,6 @@ fn maintain_space(engine: &Engine) -> Result<()> {
     let mut interval_end = Instant::now() + SHRINK_INTERVAL;
     let mut surplus = 0;
     let mut pause = Duration::ZERO;
-    let mut is_log_preallocated = false;
     while engine.space_wakeup.wait(pause) {
         engine.health()?;
         let now = Instant::now();
@@ -137,7 +136,6 @@ fn maintain_space(engine: &Engine) -> Result<()> {
             surplus = engine.space.lock().end_interval();
             interval_end = now + SHRINK_INTERVAL;
             if engine.preallocates {
-                is_log_preallocated = is_log_preallocated || engine.preallocate_log()?;
                 engine.preallocate_index()?;
             }
         }
@@ -207,8 +205,16 @@ impl Engine {
     pub fn measure(&self) -> Result<Usage> {
         let (file_system_bytes, available_bytes) = self.fail_on_error(self.directory.file_system_space())?;
         let index_bytes = self.fail_on_error(self.index.stored_bytes())?;
-        let is_index_preallocated = index_bytes >= index_preallocation_bytes(self.index.length());
-        let usage = Usage { file_system_bytes, available_bytes, index_bytes, is_index_preallocated };
+        let wanted_bytes = if self.preallocates { index_preallocation_bytes(self.index.length()) } else { 0 };
+        let index_shortage_bytes = wanted_bytes.saturating_sub(index_bytes);
+        let is_log_preallocated = self.preallocates;
+        let usage = Usage {
+            file_system_bytes,
+            available_bytes,
+            index_bytes,
+            index_shortage_bytes,
+            is_log_preallocated,
+        };
         self.space.lock().set_usage(usage);
         Ok(usage)
     }
@@ -237,7 +243,10 @@ impl Engine {
         let catalog = self.catalog.lock();
         let uncheckpointed = catalog.submitted - catalog.checkpointed;
         drop(catalog);
-        self.space.lock().index_has_room(priority, uncheckpointed)
+        let log_pages = self.allocated_log_pages.load(Ordering::Relaxed);
+        let fits_log =
+            log_pages > 0 && (!self.index.is_behind() || priority.fits_log(self.free_log_pages(), log_pages));
+        fits_log && self.space.lock().index_has_room(priority, uncheckpointed)
     }
 
     pub fn reclaim(&self) {

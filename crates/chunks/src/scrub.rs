@@ -113,6 +113,10 @@ impl Records<'_> {
         let (bytes, bad) = self.bad_sectors(offset)?;
         let mut scrubbed = Scrubbed { bytes, ..Scrubbed::default() };
         let repair_all = || {
+            // The index's file then lacks pages that the tree has, and the log's pages are still needed.
+            if self.engine.index.is_behind() {
+                return Ok(());
+            }
             for number in self.bad_sectors(offset)?.1 {
                 let is_repaired = self.repair(number)?;
                 *(if is_repaired { &mut scrubbed.repaired_sectors } else { &mut scrubbed.lost_sectors }) += 1;

@@ -146,6 +146,7 @@ impl<'a> HeartbeatState<'a> {
             closed.into_iter().map(|it| TargetReport { chains: it.chains.filter(|_| with_chains), ..it });
         heartbeat.targets = reports.chain(closed).collect();
         heartbeat.unusable = server.bays.unusable();
+        crate::target::orphans::report_waiting(targets.iter().map(|(_, target)| &**target));
         let levels = targets.iter().map(|(_, target)| target.lineage_guard.format_level());
         heartbeat.format_level = levels.max().unwrap_or_default();
         heartbeat.volumes = VolumeLineages::default();

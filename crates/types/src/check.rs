@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::sabotage::Bug;
 use crate::xxh3::xxh3_64;
 use crate::{ChunkId, Feature, FormatLevel};
 
@@ -20,12 +21,18 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 }
 
 pub(crate) fn block_hash(bytes: &[u8]) -> u64 {
-    if cfg!(fuzzing) { 0 } else { xxh3_64(bytes) }
+    if cfg!(fuzzing) {
+        0
+    } else if Bug::LinearCheck.is_on() {
+        checksum(bytes).into()
+    } else {
+        xxh3_64(bytes)
+    }
 }
 
 fn place_hash(chunk: ChunkId, number: u32) -> u64 {
     let words = [chunk.inode.0, chunk.generation, chunk.index, number.into()];
-    block_hash(words.map(u64::to_le_bytes).as_flattened())
+    if Bug::UnboundCheck.is_on() { 0 } else { block_hash(words.map(u64::to_le_bytes).as_flattened()) }
 }
 
 /// How blocks are checked. All blocks of one copy of a chunk have the same kind, but two copies may differ.
@@ -39,7 +46,11 @@ pub enum CheckKind {
 impl CheckKind {
     /// The kind that new blocks get at `level`.
     pub fn at(level: FormatLevel) -> Self {
-        if level.allows(Feature::Xxh3Checks) { Self::Xxh3 } else { Self::Crc }
+        if level.allows(Feature::Xxh3Checks) || Bug::NewChecksTooEarly.is_on() {
+            Self::Xxh3
+        } else {
+            Self::Crc
+        }
     }
 }
 

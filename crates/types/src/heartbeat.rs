@@ -400,4 +400,7 @@ pub struct Grant {
     /// The volumes whose chunks take far more than their quota. Limited credentials may not write to their chunks.
     #[serde(default)]
     pub overfull_volumes: Vec<u16>,
+    /// For each of the server's [`TargetReport::lost_chains`], the drives to ask about a damaged orphan.
+    #[serde(default)]
+    pub holders: Vec<crate::Holders>,
 }

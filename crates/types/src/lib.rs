@@ -10,6 +10,7 @@ mod cores;
 mod digest;
 mod era;
 pub mod heartbeat;
+mod holder;
 mod id;
 mod layout;
 mod memory;
@@ -30,6 +31,7 @@ pub use chunk::{ChunkState, Operation, Overwrite, Patch, Refusal, Version, Write
 pub use cores::has_spare_cores;
 pub use digest::RangeDigest;
 pub use era::Era;
+pub use holder::{Holder, Holders, Standing};
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
 pub use layout::{Layout, MAX_FILE_BYTES, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};

@@ -89,6 +89,22 @@ bugs! {
     FormerHolderAbandoned,
     /// A chain's other copies are discarded although its members lack a block.
     LastGoodBlockDiscarded,
+    /// A chain's only member commits its orphans without reading them.
+    OrphanCommittedUnread,
+    /// A damaged orphan is committed or dropped while a holder has yet to answer.
+    OrphanJudgedWithoutHolder,
+    /// A damaged orphan is dropped because some drive lacks it, although that drive may have missed writes.
+    OrphanDroppedOnAnyWord,
+    /// A block's check is linear, as a CRC is.
+    LinearCheck,
+    /// A block's check does not depend on its chunk and its number.
+    UnboundCheck,
+    /// A drive stores the new checks before its format level allows them.
+    NewChecksTooEarly,
+    /// The log's pages are reused after a checkpoint that the index had no room for.
+    LogFreedBeforeIndex,
+    /// A drive on a full file system refuses to cancel or fence a write.
+    NoRoomToFence,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A hung member stays in a chain that has only one other.
@@ -161,6 +177,19 @@ impl Bug {
 
     /// Those that `catena-sim` must catch in its seeds with a corrupt block.
     pub const FOR_CORRUPTION: &[Self] = &[Self::LastGoodBlockDiscarded];
+
+    /// Those that the model of damaged orphans in `catena-chain` must catch.
+    pub const FOR_ORPHAN_MODEL: &[Self] =
+        &[Self::OrphanCommittedUnread, Self::OrphanJudgedWithoutHolder, Self::OrphanDroppedOnAnyWord];
+
+    /// Those that the tests of `catena-chunks` must catch.
+    pub const FOR_DRIVE_MODEL: &[Self] = &[
+        Self::LinearCheck,
+        Self::UnboundCheck,
+        Self::NewChecksTooEarly,
+        Self::LogFreedBeforeIndex,
+        Self::NoRoomToFence,
+    ];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.
     pub const FOR_META_SIMULATION: &[Self] = &[

@@ -167,6 +167,7 @@ impl Rig<'_> {
                 drive.staged.insert(chunk, state);
                 Event::Staged { chunk }
             }
+            Some(Action::CheckOrphan { chunk, .. }) => Event::Staged { chunk },
             Some(Action::Abort { chunk, .. }) => {
                 drive.staged.remove(&chunk);
                 Event::Aborted { chunk }

@@ -83,6 +83,7 @@ mod planted {
     fn some_seed_catches_each_bug() {
         for &bug in Bug::ALL
             .iter()
+            .filter(|bug| !Bug::FOR_ORPHAN_MODEL.contains(bug) && !Bug::FOR_DRIVE_MODEL.contains(bug))
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
         {
             let first = match bug {

@@ -1,5 +1,6 @@
 //! The protocol's hard cases, one at a time and by hand. The simulator mixes them at random.
 
+mod orphans;
 mod rig;
 
 use std::time::Duration;
@@ -283,6 +284,7 @@ fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
     let read = rig.start_read(0, CHUNK);
     assert_eq!((rig.answer(read), rig.notes(0)), (None, vec![Note::BlockedByHeirs]));
     rig.publish(&[0], None, &[]);
+    rig.run();
     assert_eq!(rig.answer(read), data("new"));
     let write = rig.put((1, 3), CHUNK, "one copy");
     assert_eq!(rig.answer(write), Some(Refused(Refusal::TooFewCopies)));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use catena_chain::{Action, Envelope, Event, Index, Message, Replica, TICK, Ticket};
+use catena_chain::{Action, Envelope, Event, Index, Message, Replica, TICK, Ticket, Verdict};
 use catena_types::heartbeat::Note;
 use catena_types::*;
 
@@ -30,6 +30,8 @@ pub struct Drive {
     pub staged: BTreeMap<ChunkId, (ChunkState, Vec<u8>)>,
     pub is_full: bool,
     pub is_stalled: bool,
+    /// On its orphans, if they are damaged.
+    pub verdict: Option<Verdict>,
     pub copies_received: usize,
     pub pages_listed: usize,
     work: VecDeque<Action>,
@@ -82,6 +84,14 @@ impl Drive {
                 self.staged.remove(&chunk);
                 Event::Aborted { chunk }
             }
+            Action::CheckOrphan { chunk, .. } => match self.verdict {
+                None | Some(Verdict::Commit) => Event::Staged { chunk },
+                Some(Verdict::Wait) => Event::Undecided { chunk },
+                Some(Verdict::Drop) => {
+                    self.staged.remove(&chunk);
+                    Event::Aborted { chunk }
+                }
+            },
             Action::Install { chunk, state, scope, payload } => {
                 self.copies_received += 1;
                 self.staged.remove(&chunk);

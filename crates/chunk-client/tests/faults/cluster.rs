@@ -49,6 +49,8 @@ pub struct Drive {
 #[derive(Default)]
 pub struct World {
     pub drives: Vec<Drive>,
+    /// A drive that has no space then refuses even a write without bytes.
+    pub are_logs_full: bool,
     pub chunks: BTreeMap<ChunkId, (Version, Payload)>,
     pub chains: Vec<Chain>,
     pub published: Vec<(u64, Chain)>,
@@ -292,6 +294,7 @@ impl Node {
         let payload = Payload::verify(write.chunk, 0, bytes.into(), checks).unwrap();
         let refusal = self.refusal(route);
         let mut world = self.world.lock();
+        let refusal = refusal.filter(|it| *it != Refusal::NoSpace || length > 0 || world.are_logs_full);
         world.drives[self.index].writes.push(write);
         let forgotten = Some(world.forgotten).filter(|&forgotten| forgotten > write.floor);
         if let Some(refusal) = refusal.or(forgotten.map(|floor| Refusal::Forgotten { floor })) {

@@ -76,6 +76,14 @@ fn bytes_are_not_sent_again_until_they_can_be_taken() {
 }
 
 #[test]
+fn a_write_that_found_no_space_and_cannot_be_cancelled_is_reported_as_in_doubt() {
+    let cluster = Cluster::new();
+    cluster.world().are_logs_full = true;
+    cluster.set(&[0], Mood::Refuses(Refusal::NoSpace));
+    assert!(matches!(cluster.write(0, deadline()), Err(Error::Indeterminate { .. })));
+}
+
+#[test]
 fn final_refusals_are_not_retried() {
     let cluster = Cluster::new();
     for refusal in [Refusal::Fenced, Refusal::Absent, Refusal::NoSpace] {

@@ -1,10 +1,13 @@
 //! Decides whether the index has room for another change. No I/O.
 //!
-//! Every write adds to the index, whether or not it has bytes, and a checkpoint that finds the file system full fails
-//! the drive. So chunk data always leaves some of the file system free: the *slack*. The index may use the slack only
-//! in steps: new chunks are refused first, then fences and tombstones, and a deletion that frees data never is.
+//! Every write adds to the index, whether or not it has bytes. So chunk data always leaves some of the file system free:
+//! the *slack*. A write with bytes is taken only while most of the slack is left, beside the index's room to double.
+//!
+//! What cancels or fences a write must be taken even then, or the file could not be read. It needs only the log, which is
+//! preallocated. If the index can take no checkpoint, the log fills up: fences are refused first, and deletions last.
 
 use catena_types::Patch;
+use catena_types::sabotage::Bug;
 
 use crate::record::Record;
 
@@ -47,6 +50,15 @@ impl Priority {
         }
     }
 
+    /// Whether such a change is accepted while no checkpoint can free any of the log. The last pages are for commits.
+    pub fn fits_log(self, free_pages: u64, log_pages: u64) -> bool {
+        match self {
+            Self::Write => false,
+            Self::Bookkeeping => free_pages > log_pages / 8,
+            Self::Deletion => free_pages > log_pages / 16,
+        }
+    }
+
     /// Whether such a change is accepted when `spent` bytes of the `slack` are gone.
     pub fn is_allowed(self, spent: u64, slack: u64) -> bool {
         match self {
@@ -63,8 +75,9 @@ pub struct Usage {
     pub file_system_bytes: u64,
     pub available_bytes: u64,
     pub index_bytes: u64,
-    /// The index has enough [preallocated space](super::preallocate) to double.
-    pub is_index_preallocated: bool,
+    /// What the index lacks of the [preallocated space](super::preallocate) to double.
+    pub index_shortage_bytes: u64,
+    pub is_log_preallocated: bool,
 }
 
 impl Usage {
@@ -73,8 +86,15 @@ impl Usage {
     pub fn allows(self, priority: Priority, uncheckpointed: u64) -> bool {
         let growth = (uncheckpointed * GROWTH_PER_CHANGE_BYTES).min(self.index_bytes + NEW_RECORDS_BYTES);
         let slack = slack_bytes(self.file_system_bytes);
-        priority.is_allowed((slack + growth).saturating_sub(self.available_bytes), slack)
-            || priority == Priority::Bookkeeping && self.is_index_preallocated
+        let spent = (slack + growth.max(self.index_shortage_bytes)).saturating_sub(self.available_bytes);
+        priority.is_allowed(spent, slack)
+            || priority == Priority::Bookkeeping && self.is_log_preallocated && !Bug::NoRoomToFence.is_on()
+    }
+
+    /// What the index may preallocate without stopping writes.
+    pub fn preallocatable_bytes(self) -> u64 {
+        let slack = slack_bytes(self.file_system_bytes);
+        self.available_bytes.saturating_sub(slack - slack / 4)
     }
 
     /// Whether more than a quarter of the slack is gone. Chunk data never takes the slack, so another program probably

@@ -12,6 +12,7 @@ use catena_types::checksum;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
+use super::deferred::{DeferringFile, FileChange};
 use crate::Error;
 use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::sector::{self, SECTOR_BYTES};
@@ -22,11 +23,13 @@ const PAGE_SECTORS: u64 = 9;
 const STORED_PAGE_BYTES: u64 = PAGE_SECTORS * SECTOR_BYTES as u64;
 /// What one sector holds of a page. The tree's header, which it overwrites in place, fits in one.
 const SHARE_BYTES: u64 = PAGE_BYTES.div_ceil(PAGE_SECTORS);
+/// A small index has more preallocated than its own length calls for.
+const MAX_UNTRUNCATED_BYTES: u64 = 16 << 20;
 
 /// The index's file, as redb's storage backend.
 #[derive(Debug)]
 pub struct ChecksummedFile {
-    file: DiskFile,
+    file: Arc<DeferringFile>,
     /// The first read or write that failed. redb can ignore one, and then tells later calls only that something failed.
     /// Remembering a write also fails the commit.
     failure: Arc<OnceLock<Error>>,
@@ -80,7 +83,7 @@ impl KnownPages {
 
 impl ChecksummedFile {
     pub fn new(
-        file: DiskFile,
+        file: Arc<DeferringFile>,
         failure: Arc<OnceLock<Error>>,
         length: Arc<AtomicU64>,
         known: Arc<KnownPages>,
@@ -98,7 +101,7 @@ impl ChecksummedFile {
         let Some(last_byte) = (out.len() as u64).checked_sub(1) else { return Ok(()) };
         let first = sector_of(offset);
         let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
-        self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
+        self.file.read(first, &mut sectors)?;
         for (number, sector) in (first..).zip(sectors.as_chunks_mut().0) {
             if self.corrects_bits {
                 sector::correct(number, sector);
@@ -117,11 +120,13 @@ impl ChecksummedFile {
         self.known.check_is_current(start, bytes)
     }
 
-    fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
+    fn mutate(&self, change: FileChange) -> Result<(), BackendError> {
         if let Some(failure) = self.failure.get() {
             return Err(io::Error::other(failure.to_string()).into());
         }
-        Ok(mutation(&self.file)
+        Ok(self
+            .file
+            .change(change)
             .inspect_err(|error| drop(self.failure.set(Error::Failed(error.to_string()))))?)
     }
 }
@@ -129,12 +134,12 @@ impl ChecksummedFile {
 /// Truncating a file gives up its [preallocated space](crate::disk::preallocate), which another program could take. So
 /// a preallocated file is not truncated until it holds twice what it needs. The tree accepts that, as after a crash
 /// before a truncation.
-fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
+pub fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
     let (before, stored, reserve) = (file.length()?, file.stored_bytes()?, index_preallocation_bytes(length));
     if length > before || stored < reserve {
         return file.set_length(length);
     }
-    if stored > 2 * reserve {
+    if stored > (2 * reserve).max(MAX_UNTRUNCATED_BYTES) {
         file.set_length(length)?;
         if stored > before {
             unless_full(file.reserve(reserve))?;
@@ -168,13 +173,13 @@ impl StorageBackend for ChecksummedFile {
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
         self.known.0.lock().truncate(length.div_ceil(PAGE_BYTES) as usize);
         let length = length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES;
-        self.mutate(|file| resize(file, length))?;
+        self.mutate(FileChange::Resize(length))?;
         self.length.store(length, Relaxed);
         Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.mutate(DiskFile::sync)
+        self.mutate(FileChange::Sync)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
@@ -190,6 +195,6 @@ impl StorageBackend for ChecksummedFile {
             Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
         (first..).zip(shares).for_each(|(number, share)| sector::encode(number, share, &mut sectors));
         self.known.record_written(offset, bytes);
-        self.mutate(|file| file.write(first * SECTOR_BYTES as u64, &sectors))
+        self.mutate(FileChange::Write(first, sectors))
     }
 }

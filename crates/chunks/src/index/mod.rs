@@ -1,6 +1,6 @@
 //! The index: a B-tree (redb) with every chunk's record, the used space and each chain's totals, as of the last
 //! checkpoint. [`backend`] puts checksums under the tree's pages, and [`digests`] summarises ranges of records for
-//! resyncs.
+//! resyncs. [`deferred`] keeps the tree working on a full file system.
 //!
 //! Each checkpoint is one transaction that also saves the tree's own allocator, so that opening after a
 //! crash neither rebuilds that nor has a choice of commits to fall back on.
@@ -10,6 +10,7 @@
 //! pages that are written afterwards.
 
 mod backend;
+mod deferred;
 mod digests;
 
 use std::io::ErrorKind::UnexpectedEof;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backend::ChecksummedFile;
 pub use self::backend::KnownPages;
+use self::deferred::DeferringFile;
 use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::disk::runs::Run;
@@ -66,7 +68,7 @@ pub struct Summary {
 /// The open B-tree. Any thread may read it, but the caller must run only one change at a time.
 pub struct Index {
     tree: Database,
-    file: DiskFile,
+    file: Arc<DeferringFile>,
     length: Arc<AtomicU64>,
     failure: Arc<OnceLock<Error>>,
     pub known_pages: Arc<KnownPages>,
@@ -80,10 +82,12 @@ impl Index {
             volume_bytes: Some(VolumeBytes::default()),
             ..Summary::default()
         };
-        Self::attach(file, 0, Arc::default())?.transact(summary, |transaction, summary, digests| {
+        let index = Self::attach(file, 0, Arc::default())?;
+        index.transact(summary, |transaction, summary, digests| {
             apply(transaction, summary, digests, &[])?;
             digests.build_some()
-        })
+        })?;
+        if index.is_behind() { Err(Error::Failed("the file system is full".into())) } else { Ok(()) }
     }
 
     /// Reads every page of the tree, and compares it with the checksum in its parent. Returns [`Error::Damaged`] if one
@@ -99,7 +103,7 @@ impl Index {
             }
         };
         let storage = ChecksummedFile::new(
-            file.clone(),
+            DeferringFile::new(file.clone()).into(),
             Arc::default(),
             Arc::new(file.length()?.into()),
             known_pages.clone(),
@@ -133,6 +137,7 @@ impl Index {
 
     fn attach(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
         let (failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
+        let file = Arc::new(DeferringFile::new(file));
         let storage =
             ChecksummedFile::new(file.clone(), Arc::clone(&failure), length.clone(), known_pages.clone());
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
@@ -141,7 +146,17 @@ impl Index {
 
     /// What the index takes in the file system. The file is sparse, so its length says little.
     pub fn stored_bytes(&self) -> std::io::Result<u64> {
-        self.file.stored_bytes()
+        self.file.file.stored_bytes()
+    }
+
+    /// Whether the last transaction is only in memory, because the file system had no room for it.
+    pub fn is_behind(&self) -> bool {
+        self.file.is_behind()
+    }
+
+    /// Tries to make the last transaction durable, and returns whether it is. It must not run during another.
+    pub fn catch_up(&self) -> std::io::Result<bool> {
+        self.file.catch_up()
     }
 
     /// How much of its file the tree may write to without growing.

@@ -14,8 +14,9 @@
 //! of a batch, so recovery believes a page in only two cases:
 //! - It directly follows a real batch, and has the next number. An older page that has that number is erased before the
 //!   batch in front of it is written.
-//! - Its batch has the [`seal`], which depends on a number that never leaves the drive. Such a batch is not replayed: it
-//!   only shows that the disk has lost an earlier one.
+//! - Its batch has the [`seal`], which depends on a number that never leaves the drive. Such a batch is replayed only if
+//!   it has the next number and is at the ring's start, where the log goes on if the rest of a lap cannot be allocated.
+//!   Elsewhere it shows that the disk has lost an earlier one.
 
 pub(crate) mod inline;
 pub(crate) mod watermark;
@@ -112,17 +113,19 @@ impl Log {
     }
 
     /// Durably writes `batch_data` and the first of `changes`, as many as fit, and returns their number and the
-    /// log's new end. The half of the ring that follows `end` must be free.
+    /// log's new end. It takes no more than the `free_pages` that follow `end`.
     pub fn append(
         &self,
         end: Position,
+        free_pages: u64,
         batch_data: &BatchData,
         changes: &[(Key, Change)],
     ) -> Result<(usize, Position)> {
         let mut body = encode(batch_data);
         body.extend(encode(&(seal(self.secret, end.batches), Change::ForgetChain)));
         let mut count = 0;
-        while count < changes.len() && body.len() < self.change_limit_bytes() {
+        let limit_bytes = self.change_limit_bytes().min(free_pages as usize / 2 * PAGE_CONTENT_BYTES);
+        while count < changes.len() && (count == 0 || body.len() < limit_bytes) {
             encode_change(&mut body, &changes[count]);
             count += 1;
         }
@@ -130,6 +133,9 @@ impl Log {
         let mut batch =
             [&end.batches.to_le_bytes()[..], &length, &checksum(&body).to_le_bytes(), &body].concat();
         let pages = pages_for(body.len());
+        if pages > free_pages {
+            return Err(Error::Failed("its log and its file system are full; free some space".into()));
+        }
         batch.resize(pages as usize * PAGE_CONTENT_BYTES, 0);
         let next = Position { batches: end.batches + 1, pages: end.pages + pages };
         self.erase_imitation(end)?;
@@ -139,7 +145,7 @@ impl Log {
             if page < self.pages && page.is_multiple_of(FILL_PAGES) {
                 // Page by page: one write would leave a large folio, which is written back whole when dirty.
                 for page in page..self.pages.min(page + FILL_PAGES) {
-                    self.file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
+                    unless_full(self.file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES]))?;
                 }
             }
             let (offset, sectors) = encode_page(page % self.pages, content);
@@ -208,6 +214,22 @@ impl Log {
         }
     }
 
+    /// The same place in the log as `at`, but at the start of the ring's next lap.
+    pub fn next_lap(&self, at: Position) -> Position {
+        Position { pages: at.pages.next_multiple_of(self.pages), ..at }
+    }
+
+    fn next_batch(&self, rings: &[Ring; 2], end: Position) -> Result<Option<(Position, Batch)>> {
+        let lap = self.next_lap(end);
+        let at_next_lap = |ring: &Ring| {
+            let batch = ring.batch(lap.pages, |number| number == lap.batches).ok()??;
+            batch.is_sealed(self.secret).then_some((lap, batch))
+        };
+        Ok(batch_at(rings, end, self.secret)?
+            .map(|batch| (end, batch))
+            .or_else(|| rings.iter().find_map(at_next_lap)))
+    }
+
     /// Reads every complete batch from `start` on. A missing batch that has successors is [`Error::Damaged`].
     pub fn replay(&self, start: Position) -> Result<Replay> {
         let rings = [self.read_ring(Some(&self.file))?, self.read_ring(self.mirror.as_ref())?];
@@ -215,13 +237,13 @@ impl Log {
             |page: usize| rings.each_ref().map(|ring| claimed_number(&ring.0[page * PAGE_BYTES..]));
         *self.claims.lock() = (0..self.pages as usize).map(claims_at).collect();
         let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
-        while let Some(batch) = batch_at(&rings, end, self.secret)? {
+        while let Some((at, batch)) = self.next_batch(&rings, end)? {
             match batch.data {
                 BatchData::InDataFiles => pieces.clear(),
                 BatchData::Inline(more) => pieces.extend(more),
             }
             changes.extend(batch.changes);
-            end = Position { batches: end.batches + 1, pages: end.pages + batch.pages };
+            end = Position { batches: end.batches + 1, pages: at.pages + batch.pages };
         }
         // A write that the disk lost or zeroed looks like the end of the log. Only a later batch reveals it.
         let later_in = |ring: &Ring| {

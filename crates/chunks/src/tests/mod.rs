@@ -6,8 +6,11 @@ mod checks;
 mod crashes;
 mod damage;
 mod digests;
+mod full;
 mod lost_writes;
 mod model;
+#[cfg(debug_assertions)]
+mod planted;
 mod power;
 mod same_checksums;
 mod scale;

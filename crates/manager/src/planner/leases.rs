@@ -162,6 +162,7 @@ impl Planner {
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
             format_level: self.upgrade.level,
+            holders: self.holders_of_lost_chains(heartbeat),
             other_copies: self.other_copies(heartbeat),
             volumes: self.lineages.committed_volumes(),
             overfull_volumes: Vec::new(),

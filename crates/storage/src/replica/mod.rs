@@ -292,10 +292,9 @@ impl ReplicaHandle {
                     handle.target.drive.abort(handle.id, chunk, version).map(|()| Event::Aborted { chunk })
                 })
             }
-            Action::CheckOrphan { chunk, version, heirs } => self
-                .queue_disk_work(Class::Repair, move |handle: &Self| {
-                    handle.check_orphan(chunk, version, &heirs)
-                }),
+            Action::CheckOrphan { chunk, version } => {
+                self.queue_disk_work(Class::Repair, move |handle: &Self| handle.check_orphan(chunk, version))
+            }
             Action::Install { chunk, state, scope, payload } => {
                 self.queue_disk_work(Class::Repair, move |handle: &Self| {
                     let install = || handle.install(chunk, state, &scope, &payload);
@@ -435,7 +434,6 @@ fn partial_copy(payload: &Payload, lost_blocks: &[u32], crcs: &[u32], checks: &[
 fn recover(target: &Target, id: ChainId) -> Replica {
     let staged = target.drive.staged().into_iter().filter(|(chain, ..)| *chain == id);
     Replica::new(target.id, staged.map(|(_, chunk, state)| (chunk, state)))
-        .with_damaged_orphans(target.damaged_orphans(id))
 }
 
 /// The protocol's view of the drive's index. An error fails the target, and `step_locked` then drops the actions of the

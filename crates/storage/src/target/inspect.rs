@@ -29,7 +29,13 @@ impl ReplicaHandle {
                 check_kind,
                 condition,
             };
-            copies.push(if reads_data && *length > 0 { self.verify(copy, &pinned)? } else { copy });
+            copies.push(if self.target.has_damaged_orphan(self.id, *chunk) {
+                ChunkCopy { condition: CopyCondition::Corrupt, ..copy }
+            } else if reads_data && *length > 0 {
+                self.verify(copy, &pinned)?
+            } else {
+                copy
+            });
         }
         Ok(Inspection { copies, continue_after: page.last().map(|(chunk, _)| *chunk) })
     }

@@ -9,7 +9,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Drive, Error, LostList};
-use catena_types::{ChainId, ChunkId, Member};
+use catena_types::heartbeat::Grant;
+use catena_types::{Chain, ChainId, ChunkId, Holder, Holders, Member};
 use parking_lot::Mutex;
 
 use crate::target::Target;
@@ -37,6 +38,7 @@ struct State {
     /// Those for which every member has been asked since the drive was opened.
     confirmed: BTreeSet<Key>,
     other_copies: Vec<(ChainId, Member)>,
+    holders: Vec<Holders>,
     last_checked: Option<Key>,
     /// `None` if a check is due now.
     checked_at: Option<Instant>,
@@ -85,9 +87,19 @@ impl LostChunks {
         self.state.lock().other_copies.iter().filter(|copy| copy.0 == chain).map(|copy| copy.1).collect()
     }
 
+    /// `None` until a grant has named them for this version of the chain.
+    pub fn holders(&self, chain: &Chain) -> Option<Vec<Holder>> {
+        let holders = &self.state.lock().holders;
+        holders
+            .iter()
+            .find(|it| (it.chain, it.version) == (chain.id, chain.version))
+            .map(|it| it.drives.clone())
+    }
+
     /// Takes the copies from a grant. A new one is tried at once.
-    pub fn set_other_copies(&self, copies: &[(ChainId, Member)]) {
-        let mut state = self.state.lock();
+    pub fn observe(&self, grant: &Grant) {
+        let (mut state, copies) = (self.state.lock(), &grant.other_copies);
+        state.holders.clone_from(&grant.holders);
         if copies.iter().any(|copy| !state.other_copies.contains(copy)) {
             state.checked_at = None;
         }
@@ -156,7 +168,7 @@ impl Target {
     }
 
     fn is_still_lost(&self, (chain, chunk): Key) -> bool {
-        if !self.is_settled_in(chain) || self.damaged_orphans(chain).contains(&chunk) {
+        if !self.is_settled_in(chain) || self.has_damaged_orphan(chain, chunk) {
             return true;
         }
         let state = match self.check(self.drive.state(chain, chunk)) {

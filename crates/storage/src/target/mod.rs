@@ -6,6 +6,7 @@ mod lineage;
 mod lost_chunks;
 mod maintenance;
 mod meter;
+pub(crate) mod orphans;
 mod positions;
 pub(crate) mod probe;
 pub(crate) mod repair;
@@ -30,6 +31,7 @@ use self::lineage::LineageGuard;
 use self::lost_chunks::LostChunks;
 use self::maintenance::Tombstones;
 use self::meter::Meter;
+use self::orphans::DamagedOrphans;
 use self::positions::Positions;
 use crate::admission::Shares;
 use crate::budget::Budget;
@@ -64,8 +66,7 @@ pub struct Target {
     pub meter: Meter,
     pub damage: RecentDamage,
     pub lost_chunks: LostChunks,
-    /// What [`Drive::verify_staged`] found when the drive was opened.
-    damaged_orphans: Vec<(ChainId, ChunkId, Version)>,
+    damaged_orphans: DamagedOrphans,
     /// This drive's shares of the server's connection threads.
     pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
@@ -134,7 +135,7 @@ impl Target {
             positions,
             space: space.into(),
             lost_chunks,
-            damaged_orphans,
+            damaged_orphans: DamagedOrphans::new(damaged_orphans),
             drive,
             open_sequence,
             was_granted: AtomicBool::new(false),
@@ -172,16 +173,6 @@ impl Target {
         self.replicas.read().values().cloned().collect()
     }
 
-    /// The chain's chunks whose orphans were damaged when the drive was opened, and are still staged.
-    pub fn damaged_orphans(&self, chain: ChainId) -> Vec<ChunkId> {
-        let mut damaged = Vec::from_iter(self.damaged_orphans.iter().copied().filter(|it| it.0 == chain));
-        if !damaged.is_empty() {
-            let staged = self.drive.staged();
-            damaged.retain(|&orphan| staged.iter().any(|it| (it.0, it.1, it.2.version) == orphan));
-        }
-        damaged.into_iter().map(|(_, chunk, _)| chunk).collect()
-    }
-
     pub fn budget(&self, hop: u8) -> &Budget {
         &self.budgets[usize::from(hop).min(self.budgets.len() - 1)]
     }
@@ -196,7 +187,7 @@ impl Target {
         // The manager does not wait to admit a drive that has failed.
         self.was_granted.fetch_or(!self.has_failed(), Relaxed);
         self.lineage_guard.observe(grant);
-        self.lost_chunks.set_other_copies(&grant.other_copies);
+        self.lost_chunks.observe(grant);
         for chain in &grant.chains {
             let handle =
                 if involves(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };

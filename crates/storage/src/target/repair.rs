@@ -4,29 +4,20 @@
 //! Repair works block by block, so a chunk survives damage to every copy unless all copies lose the same block. The
 //! chain protocol is not involved: the version does not change, so readers see no difference. Nor does a repair wait for
 //! the protocol, because a write or a resync may be waiting for the repair.
-//!
-//! An orphan that cannot be repaired is dropped instead, if it was never acknowledged (`check_orphan`).
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use catena_chain::Event;
 use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
-use catena_types::{
-    BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Member, Payload, Refusal, TargetId, Version,
-};
+use catena_types::{BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Member, Payload, Refusal, Version};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 
 use crate::replica::ReplicaHandle;
 use crate::target::Target;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the check of an orphan waits for a drive that the manager takes to be up, but that gives no answer.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
-const CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The result of a repair.
 pub struct RepairedChunk {
@@ -51,7 +42,7 @@ impl RepairedChunk {
 
 /// What another drive answered when it was asked for a version.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Held {
+pub(super) enum Held {
     /// That version if it has it, and otherwise its committed one.
     Version(Version),
     Nothing,
@@ -59,20 +50,9 @@ enum Held {
     Refused,
 }
 
-/// What became of an orphan on another drive.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
-    /// The drive has the version before the orphan, and not the orphan.
-    NeverStaged,
-    /// It has committed the orphan, or a later version.
-    Committed,
-    /// It has only staged the orphan, or cannot say, or lacks the version before it too and so has lost writes.
-    Unclear,
-}
-
 /// A chunk that is being pieced together.
-struct Reassembly<'a> {
-    own: &'a Pinned,
+pub(super) struct Reassembly<'a> {
+    pub own: &'a Pinned,
     bytes: Vec<u8>,
     /// In order.
     missing: Vec<Range<usize>>,
@@ -84,8 +64,14 @@ impl<'a> Reassembly<'a> {
         Self { own, bytes, missing }
     }
 
+    /// Only to find out whether the other drives have these blocks.
+    pub fn lacking(own: &'a Pinned, blocks: Vec<Range<u32>>) -> Self {
+        let missing = blocks.into_iter().map(|it| it.start as usize..it.end as usize).collect();
+        Self { own, bytes: vec![0; own.length() as usize], missing }
+    }
+
     /// From the first missing block to the last.
-    fn gap(&self) -> Option<Range<usize>> {
+    pub fn gap(&self) -> Option<Range<usize>> {
         Some(self.missing.first()?.start..self.missing.last()?.end)
     }
 
@@ -198,82 +184,8 @@ impl ReplicaHandle {
         repaired
     }
 
-    /// Performs [`catena_chain::Action::CheckOrphan`]. In doubt it keeps the version, whose bad blocks then give errors:
-    /// dropping a write that was acknowledged would bring old data back.
-    pub fn check_orphan(&self, chunk: ChunkId, version: Version, heirs: &[TargetId]) -> Result<Event, Error> {
-        let Target { id, drive, .. } = &*self.target;
-        let base = drive.pin_committed(self.id, chunk)?;
-        let orphan = drive.pin(self.id, chunk, version)?.ok_or(Error::Invalid("an orphan is not staged"))?;
-        if !self.is_unacknowledged_and_lost(chunk, &orphan, base.as_ref(), heirs) {
-            return Ok(Event::Staged { chunk });
-        }
-        tracing::warn!(target = %id, chain = %self.id, %chunk, ?version, "dropping a damaged write that was never acknowledged");
-        drive.abort(self.id, chunk, version).map(|()| Event::Aborted { chunk })
-    }
-
-    /// Whether the drives that are up cannot supply all that the orphan changed, none has committed it, and one of
-    /// `heirs` never staged it.
-    fn is_unacknowledged_and_lost(
-        &self,
-        chunk: ChunkId,
-        orphan: &Pinned,
-        base: Option<&Pinned>,
-        heirs: &[TargetId],
-    ) -> bool {
-        let bad = orphan.bad_blocks_since(base).into_iter().map(|it| it.start as usize..it.end as usize);
-        let bytes = vec![0; orphan.length() as usize];
-        let mut reassembly = Reassembly { own: orphan, bytes, missing: bad.collect() };
-        let (deadline, mut answers) = (Instant::now() + CHECK_TIMEOUT, BTreeMap::new());
-        loop {
-            let chain = self.chain();
-            let mut holders = self.target.lost_chunks.other_copies(self.id);
-            holders.extend(chain.write_path().filter(|it| it.target != self.target.id));
-            for holder in &holders {
-                if !answers.contains_key(&holder.target)
-                    && let Some(fate) = self.ask_about_orphan(&chain, *holder, chunk, base, &mut reassembly)
-                {
-                    answers.insert(holder.target, fate);
-                }
-            }
-            if holders.iter().all(|it| answers.contains_key(&it.target)) || Instant::now() >= deadline {
-                return reassembly.gap().is_some()
-                    && heirs.iter().any(|heir| answers.get(heir) == Some(&Fate::NeverStaged))
-                    && answers.values().all(|&fate| fate != Fate::Committed);
-            }
-            std::thread::sleep(CHECK_RETRY_INTERVAL);
-        }
-    }
-
-    /// Also takes the blocks that the holder has of it. Returns `None` if the holder should be asked again.
-    fn ask_about_orphan(
-        &self,
-        chain: &Chain,
-        holder: Member,
-        chunk: ChunkId,
-        base: Option<&Pinned>,
-        orphan: &mut Reassembly<'_>,
-    ) -> Option<Fate> {
-        let (version, base) = (orphan.own.state().version, base.map(Pinned::state));
-        let mut fetch = |wanted| {
-            let held = self.fetch_missing(chain, holder, chunk, wanted, orphan);
-            held.ok().filter(|&held| held != Held::Refused)
-        };
-        let held = fetch(Some(version))?;
-        let has_base = match (held, base.filter(|base| !base.deleted)) {
-            (Held::Version(theirs), _) if theirs >= version => {
-                let is_only_staged = theirs == version && fetch(None)? == held;
-                return Some(if is_only_staged { Fate::Unclear } else { Fate::Committed });
-            }
-            // It may have that version only as staged, and then perhaps no committed one.
-            (_, Some(base)) => fetch(Some(base.version))? == Held::Version(base.version),
-            // Each drive purges a tombstone in its own time.
-            (_, None) => true,
-        };
-        Some(if has_base { Fate::NeverStaged } else { Fate::Unclear })
-    }
-
     /// `wanted` is as for [`Request::ReadStored`].
-    fn fetch_missing(
+    pub(super) fn fetch_missing(
         &self,
         chain: &Chain,
         holder: Member,

@@ -33,6 +33,8 @@ struct Entry {
 pub enum Work {
     Stage(Arc<Copy>),
     Abort,
+    /// Reads an orphan, which the model never damages.
+    Check,
     Install(Option<Arc<Copy>>),
 }
 
@@ -139,6 +141,7 @@ impl Drive {
                 entry.staged = Some(copy);
                 Event::Staged { chunk }
             }
+            Work::Check => return drop(self.jobs.insert(place, Job::Landed(Event::Staged { chunk }.into()))),
             Work::Abort => {
                 entry.staged = None;
                 Event::Aborted { chunk }

@@ -137,7 +137,7 @@ impl View<'_> {
                 self.start(chunk, Work::Stage(Arc::new(Copy { state, content })))
             }
             Action::Abort { chunk, .. } => self.start(chunk, Work::Abort),
-            Action::CheckOrphan { .. } => unreachable!("the model damages no orphans"),
+            Action::CheckOrphan { chunk, .. } => self.start(chunk, Work::Check),
             Action::Install { chunk, state, scope, payload } => {
                 self.drive.corrupt.remove(&(self.chain, chunk));
                 if matches!(&scope, CopyScope::Whole { lost_blocks, .. } if !lost_blocks.is_empty()) {
