@@ -18,6 +18,13 @@ from harness import (
 )
 
 
+def write_and_keep_room(path: os.PathLike[str], data: bytes) -> None:
+    """Leaves the file open, so that its host may buffer an overwrite even after the drives have filled."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, data)
+    os.fsync(descriptor)
+
+
 def stage_only_at_the_head(lab, name, data):
     """Starts an overwrite, and leaves the other members frozen. Returns the call and the chain's servers."""
     head, *others = servers = lab.members(name)
@@ -31,7 +38,7 @@ def stage_only_at_the_head(lab, name, data):
 def test_a_chain_with_two_full_drives_serves_reads_after_a_power_cut(lab):
     lab.up(cache_mib=0)
     old = os.urandom(CHUNK)
-    write_file(lab.path(0, "file"), old)
+    write_and_keep_room(lab.path(0, "file"), old)
     for server in lab.members("file")[1:]:
         lab.do("drive-fault", server, "full")
     _, servers = stage_only_at_the_head(lab, "file", os.urandom(100))
@@ -88,7 +95,7 @@ def test_drives_with_full_indexes_serve_reads_after_a_power_cut(lab):
 def test_a_restored_drive_does_not_bring_back_a_write_that_failed(lab, full):
     lab.up(cache_mib=0)
     old, new = os.urandom(CHUNK), os.urandom(MIB)
-    write_file(lab.path(0, "file"), old)
+    write_and_keep_room(lab.path(0, "file"), old)
     for server in lab.members("file")[1:]:
         lab.do("drive-fault", server, "full")
         if full == "index":

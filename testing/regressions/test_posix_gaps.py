@@ -240,7 +240,6 @@ def test_other_files_cannot_take_the_quota_that_fallocate_has_promised(lab, mode
     assert isinstance(attempt(os.pwrite, descriptors[0], bytes(8 * MIB), 32 * MIB), OSError)
 
 
-@known_issue("fallocate-reserves-nothing")
 def test_other_files_cannot_take_the_drive_space_that_fallocate_has_promised(lab):
     lab.up("--drive-gib=1", mounts=1)
     before = os.statvfs(lab.path(0, ""))

@@ -1,6 +1,5 @@
 """Calls on one file while a host, meta or the drives are partly out of action."""
 
-import errno
 import os
 import re
 import signal
@@ -17,7 +16,6 @@ from harness import (
     in_thread,
     read_file,
     summary,
-    wait_until,
     write_file,
 )
 
@@ -30,21 +28,8 @@ def open_shared_log(lab):
     return logs
 
 
-def fill_the_drives(lab):
-    """Leaves room for small writes, but not for 2 MiB."""
-    write_file(lab.path(0, "spare"), bytes(MIB // 2))
-    names = (lab.path(0, f"filler-{number}") for number in range(10_000))
-    for data in os.urandom(CHUNK), os.urandom(MIB // 4):
-        while not isinstance(error := attempt(write_file, next(names), data), OSError):
-            pass
-        assert error.errno == errno.ENOSPC
-    os.unlink(lab.path(0, "spare"))
-    wait_until(lambda: attempt(write_file, next(names), bytes(70_000)) is None, "a small write fits")
-
-
 def test_an_append_on_its_way_does_not_follow_lost_records(lab):
     lab.up("--drive-gib=1", servers=1)
-    fill_the_drives(lab)
     log = open_shared_log(lab)[1]
 
     def append(number, length):
@@ -53,6 +38,7 @@ def test_an_append_on_its_way_does_not_follow_lost_records(lab):
     append(0, 10)
     os.fsync(log)
     lab.signal(signal.SIGSTOP, "storage-0")
+    lab.do("drive-fault", "storage-0", "full")
     for number in range(1, 8):
         attempt(append, number, 10 if number == 1 else 400_000, seconds=1)
         time.sleep(0.09)
@@ -62,6 +48,7 @@ def test_an_append_on_its_way_does_not_follow_lost_records(lab):
     time.sleep(0.05)
     lab.signal(signal.SIGCONT, "storage-0")
     eventually(lambda: "unsynced writes are lost" in lab.log("mount-1"), 5)
+    lab.do("drive-fault", "storage-0")
     lab.kill("meta-0")
     lab.do("heal", "mount-1")
     lab.do("start", "meta-0")

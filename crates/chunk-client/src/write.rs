@@ -389,8 +389,14 @@ impl<'a> Writing<'a> {
     }
 
     /// Whether the manager may yet replace the full member. If the whole cluster is nearly full, the write fails at
-    /// once.
+    /// once. So does the first write of a chunk, if its writer can try another chain.
     fn may_get_space(&mut self) -> bool {
+        if let Operation::Patch { patch, create: true } = self.change.operation
+            && patch.length > 0
+            && (patch.keep > 0 || !self.deadline.waits_for_copies)
+        {
+            return false;
+        }
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
         space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < self.retry_when_full_for

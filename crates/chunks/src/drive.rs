@@ -277,6 +277,17 @@ impl Drive {
         self.engine.space.lock().report(allocatable_bytes)
     }
 
+    /// The drive's file system, which other drives may share.
+    pub fn file_system(&self) -> Option<catena_types::heartbeat::FileSystem> {
+        let (id, available_bytes) =
+            (self.engine.directory.file_system_id()?, self.engine.allocatable_bytes().ok()?);
+        Some(catena_types::heartbeat::FileSystem {
+            id,
+            available_bytes,
+            wanted_bytes: self.engine.space.lock().wanted_bytes(),
+        })
+    }
+
     /// Why the drive has failed, if it has. It then refuses all work until it is opened again.
     pub fn failure(&self) -> Option<String> {
         self.engine.health().err().map(|error| error.to_string())

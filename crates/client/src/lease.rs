@@ -263,6 +263,8 @@ impl Core {
         if state.mode.epoch().is_none() {
             state.end_mode();
         }
+        // Meta may have given its room on the drives to others.
+        state.owner.iter_mut().for_each(|owner| owner.quota_grant = 0);
         state.shared.must_reserve = matches!(state.mode, LeaseMode::SharedWrite(_));
     }
 

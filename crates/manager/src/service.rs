@@ -77,6 +77,9 @@ impl Handler<Manager> for Service {
                     .run(move |planner, now| planner.report_release(&report, peer.address.ip(), now))
                     .await
             }
+            (Request::ClaimRoom(claim), Role::Server) => {
+                self.leadership.while_leading(|planner, now| planner.claim_room(claim, now))
+            }
             (Request::AskToReformat(target), Role::Server) => {
                 self.planner.run(move |planner, now| planner.allow_reformat(target, now)).await
             }
@@ -132,6 +135,7 @@ impl Handler<Manager> for Service {
             (
                 Request::Heartbeat(_)
                 | Request::AnnounceMeta(_)
+                | Request::ClaimRoom(_)
                 | Request::RecordVolume(..)
                 | Request::ReportRelease(_)
                 | Request::AskToReformat(_),

@@ -132,6 +132,7 @@ impl Leadership {
         let is_contradicted = tokio::select! {
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
+            never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
             () = term.until_contradicted() => true,
             outcome = drives.until_contradicted(|seen| term.witnesses.is_lacking(seen)) => outcome.map(|()| true)?,
             outcome = collect_and_follow => outcome.map(|()| true)?,

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::log::Writer;
 use crate::tree::Tree;
-use crate::volume::{Job, OnProgress, Output, Settings, TICK, Ticket, Time, Volume};
+use crate::volume::{Job, OnProgress, Output, Settings, Supply, TICK, Ticket, Time, Volume};
 use crate::witnesses::{WITNESS_WAIT, Witnesses};
 use crate::worker;
 
@@ -92,6 +92,7 @@ impl Term {
         let awaits_witnesses = AtomicBool::new(!leader.saw_predecessor());
         let durable_revision = log.revision().into();
         let mut volume = Volume::new(settings, leader.term(), tree, log, now());
+        volume.set_supply(Supply::Awaited);
         let working = leader.clone();
         volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
         let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });

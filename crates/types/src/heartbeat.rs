@@ -178,6 +178,25 @@ pub struct TargetReport {
     /// Whether it has had a grant since it was opened, so that a manager has admitted it and renewed its memberships.
     /// The previous release does not say.
     pub was_granted: Option<bool>,
+    /// The previous release does not say.
+    pub file_system: Option<FileSystem>,
+}
+
+/// The file system that holds a drive. A lab's drives share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileSystem {
+    /// The same for all drives in it, whichever server has them.
+    pub id: u64,
+    /// What drives may still take from it.
+    pub available_bytes: u64,
+    /// What this drive would take from it to reach its capacity.
+    pub wanted_bytes: u64,
+}
+
+/// A drive with less than this free refuses new chunks, which can go to other chains. Writes to the chunks that it has
+/// cannot, so the rest is for them.
+pub fn reserve_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 64).min(512 << 20)
 }
 
 /// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.

@@ -13,6 +13,9 @@ macro_rules! bugs {
         }
 
         impl Bug {
+    /// Those that a test of the planner or of a volume plants for itself.
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
     };
@@ -153,6 +156,16 @@ bugs! {
     ReadIgnoresRangeLeases,
     /// Meta leases a hole that one of its own jobs is filling.
     LeasedWhileCreated,
+    /// Meta promises room again as soon as it has been written, before the drives have been measured anew.
+    SpentRoomForgotten,
+    /// The manager offers every volume all the room.
+    RoomOfferedTwice,
+    /// The free space is the sum over the drives, although a chain is full once one of its drives is.
+    FreeSpaceSummed,
+    /// A repair may fill its drive, although the chain has two copies.
+    RepairTakesReserve,
+    /// The status counts a chain that withholds reads as read-only.
+    OutageUnderstated,
     /// The collector frees a chunk that a snapshot needs.
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.

@@ -34,6 +34,7 @@ pub mod manager;
 pub mod meta;
 mod priority;
 mod protocol;
+pub mod room;
 mod shares;
 pub mod storage;
 #[cfg(test)]

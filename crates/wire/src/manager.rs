@@ -17,6 +17,7 @@ use crate::chain_table::{KnownMembers, NumberedChains};
 use crate::conditions::Condition;
 pub use crate::conditions::Health;
 use crate::meta::Usage;
+use crate::room::{Room, RoomClaim};
 use crate::upgrade::{ReleaseReport, Releases};
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
@@ -111,6 +112,8 @@ pub enum Request {
         /// All that the sender has [raised](crate::conditions::raise).
         conditions: Vec<Condition>,
     },
+    /// A meta leader renews its limit on the room that it may promise. Servers only. Answered by `Room` or `NotYet`.
+    ClaimRoom(RoomClaim),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -159,6 +162,8 @@ pub enum Response {
     FormatLevel(FormatLevel),
     /// The volume's chunks take more than the [`Usage::max_chunk_bytes`] that its leader has just announced.
     Overfull,
+    /// Answers [`Request::ClaimRoom`].
+    Room(Room),
 }
 
 /// The kinds of server that elect a leader.
@@ -273,7 +278,7 @@ pub struct Table {
     pub numbered: Option<Box<NumberedChains>>,
 }
 
-/// Room for files: the drives' bytes divided by the number of copies.
+/// Room for files, counting one copy: what the chains can take before each has a full drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
     /// How much file data the cluster can hold in all.

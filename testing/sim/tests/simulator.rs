@@ -84,6 +84,7 @@ mod planted {
         for &bug in Bug::ALL
             .iter()
             .filter(|bug| !Bug::FOR_ORPHAN_MODEL.contains(bug) && !Bug::FOR_DRIVE_MODEL.contains(bug))
+            .filter(|bug| !Bug::FOR_MODEL_TESTS.contains(bug))
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
         {
             let first = match bug {

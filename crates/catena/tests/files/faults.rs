@@ -8,7 +8,7 @@ use catena_client::{
     Client, Config, KernelOffset, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT,
     RenameMode, WriteKind, WriteOptions,
 };
-use catena_lab::{Cut, Flag, Kind, Options};
+use catena_lab::{Cut, DriveFault, Flag, Kind, Options};
 
 use crate::cluster::{
     CHUNK, CREATOR, Cluster, File, MIB, assert_same, errno, eventually, load, pattern, store,
@@ -397,13 +397,16 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     let (file, bytes) = (File::open(&client, "large"), pattern(1, CHUNK));
     file.write(0, &bytes);
     file.sync();
-    let written = (1..400).try_for_each(|index| client.write(file.handle, (index * CHUNK) as u64, &bytes));
-    assert_eq!(errno(written.and_then(|()| client.fsync(file.handle))), Some(libc::ENOSPC));
+    // Another program takes the room that the owner has kept.
+    cluster.drive_fault(Kind::Storage.node(0), 0, Some(&DriveFault::Full)).unwrap();
+    file.write(CHUNK, &bytes);
+    assert_eq!(errno(client.fsync(file.handle)), Some(libc::ENOSPC));
     assert_eq!(errno(client.write(file.handle, 0, b"sticky")), Some(libc::ENOSPC));
     assert_eq!(file.try_read(CHUNK, CHUNK).err(), Some(libc::EIO));
     assert_eq!(errno(client.flush(file.handle, 0)), Some(libc::ENOSPC));
 
-    let survivor = File::open(&cluster.client(), "large");
+    let other = cluster.client();
+    let survivor = File::open(&other, "large");
     assert!(survivor.size() >= CHUNK);
     (0..survivor.size()).step_by(CHUNK).for_each(|offset| assert_same(&survivor.read(offset, CHUNK), &bytes));
     survivor.close();
@@ -411,6 +414,8 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     client.unlink(ROOT, b"large").unwrap();
     let chains = Chains::of(&cluster);
     eventually("the space comes back", || chains.chunks_of(file.inode).is_empty());
+    cluster.drive_fault(Kind::Storage.node(0), 0, None).unwrap();
+    eventually("the cluster has room", || cluster.now().space.free_bytes > 0);
     store(&client, "again", &pattern(2, 8 * CHUNK));
 }
 

@@ -4,8 +4,8 @@ use std::process::Command;
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
-use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime, ROOT};
-use catena_lab::{Kind, Options};
+use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime};
+use catena_lab::{DriveFault, Kind, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cluster::*;
@@ -113,23 +113,6 @@ fn start_write(file: &File, offset: usize, bytes: &[u8]) -> Call<Option<i32>> {
     Call::start(file, move |file| errno(file.client.write(file.handle, offset as u64, &bytes)))
 }
 
-/// Leaves room for small writes, but not for one of a few MiB.
-fn fill(cluster: &Cluster) {
-    let client = cluster.client();
-    store(&client, "spare", &pattern(1, MIB));
-    let mut names = (0..).map(|number| format!("filler-{number}"));
-    // Each file is one chunk, so the one that fails leaves nothing behind to be freed later.
-    let mut try_store = |bytes: &[u8]| {
-        let file = File::open(&client, &names.next().unwrap());
-        errno(client.write(file.handle, 0, bytes).and_then(|()| client.fsync(file.handle)))
-    };
-    for bytes in [pattern(2, CHUNK), pattern(2, MIB / 4)] {
-        assert_eq!((0..).find_map(|_| try_store(&bytes)), Some(libc::ENOSPC));
-    }
-    client.unlink(ROOT, b"spare").unwrap();
-    eventually("a small write fits", || try_store(&pattern(2, 70_000)).is_none());
-}
-
 fn small_cluster() -> Cluster {
     Cluster::with(Options { servers: Some(1), drives: Some(1), drive_gib: Some(1), ..Options::default() })
 }
@@ -149,12 +132,16 @@ fn hosts_that_wait_for_each_others_slices_get_an_error_from_a_full_cluster() {
     let files = share::<2>(&cluster);
     let size = AttributeChanges { size: Some(64 * CHUNK as u64), ..Default::default() };
     files[0].client.setattr(files[0].inode, None, size).unwrap();
-    fill(&cluster);
     files.iter().cycle().take(6).for_each(|file| file.write(0, &[1]));
 
     // Each host buffers the start of its slice, and then writes the end of the slice before the other's.
     let starts = [16 * CHUNK + 4096, 32 * CHUNK + 4096];
+    let server = Kind::Storage.node(0);
+    cluster.pause(server).unwrap();
     files.iter().zip(starts).for_each(|(file, start)| file.write(start, &pattern(3, CHUNK - 8192)));
+    // Another program takes the room that those writes were promised.
+    cluster.drive_fault(server, 0, Some(&DriveFault::Full)).unwrap();
+    cluster.resume(server).unwrap();
     let writes =
         together(&cluster, || [0, 1].map(|host| start_write(&files[host], starts[1 - host] - 9, b"end")));
     for write in writes {

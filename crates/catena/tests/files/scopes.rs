@@ -336,7 +336,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             emptied: Vec::new(),
             owes_stores: false,
         }),
-        Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0 },
+        Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0, room: None },
         Operation::Reserve { inode, epoch, bytes: 0..9 },
         Operation::FinishWrite { inode, reserved: None },
         Operation::Append { inode, bytes: "x".into() },

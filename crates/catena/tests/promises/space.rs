@@ -4,9 +4,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
-use catena_lab::{Options, poll};
+use catena_lab::{DriveFault, Kind, Options, poll};
 
 use crate::dropped_writes::{assert_cannot_be_published, assert_sync_reports_and_clears};
 use crate::{MIB, TIMEOUT, assert_fails, assert_holds, close, create, noise, on_lab};
@@ -20,17 +19,15 @@ fn content(noise: &[u8], number: usize) -> &[u8] {
     &noise[number..number + FILE_BYTES]
 }
 
-/// A file whose bytes did not all fit goes on saying so.
+/// A write may be refused, but those that were accepted must all be stored.
 fn store(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = create(path)?;
-    let mut accepted =
-        bytes.chunks(MIB).zip((0..).step_by(MIB)).map(|(piece, offset)| file.write_all_at(piece, offset));
-    let refused = accepted.find(Result::is_err).unwrap_or(Ok(()));
-    if let Err(error) = file.sync_all() {
-        assert_sticks(file);
-        return Err(error);
-    }
-    refused.and(close(file))
+    let written = bytes
+        .chunks(MIB)
+        .zip((0..).step_by(MIB))
+        .try_for_each(|(piece, offset)| file.write_all_at(piece, offset));
+    file.sync_all().and_then(|()| close(file)).expect("accepted writes were dropped");
+    written
 }
 
 fn assert_sticks(file: File) {
@@ -39,20 +36,28 @@ fn assert_sticks(file: File) {
     assert_fails(close(file), libc::ENOSPC);
 }
 
-/// Its writer has had no error yet, so only the rename can say that the file is not what was written.
-fn assert_not_published(mount: &Path, bytes: &[u8]) {
-    for number in 0..TOO_MANY {
-        let path = mount.join(format!("temporary-{number}"));
-        let file = create(&path).unwrap();
-        file.write_all_at(bytes, 0).unwrap();
-        if poll(Duration::from_millis(500), || Ok(fs::metadata(&path)?.len() == 0)).unwrap() {
-            assert_fails(fs::rename(&path, mount.join("1")), libc::ENOSPC);
-            drop(file);
-            assert_cannot_be_published(&path, libc::ENOSPC);
-            return assert_sync_reports_and_clears(&path, libc::ENOSPC);
-        }
-    }
-    panic!("full drives took every write");
+#[test]
+fn files_whose_room_another_program_has_taken_say_so() {
+    on_lab(Options::default(), |lab, [mount, ..]| {
+        let (servers, paths) =
+            ([0, 1, 2].map(|it| Kind::Storage.node(it)), ["synced", "renamed"].map(|name| mount.join(name)));
+        let files = paths.each_ref().map(|path| create(path).unwrap());
+        fs::write(mount.join("published"), "old").unwrap();
+        servers.iter().for_each(|&server| lab.pause(server).unwrap());
+        files.iter().for_each(|file| file.write_all_at(&noise(16 * MIB), 0).unwrap());
+        servers.iter().for_each(|&server| lab.drive_fault(server, 0, Some(&DriveFault::Full)).unwrap());
+        servers.iter().for_each(|&server| lab.resume(server).unwrap());
+        let ([synced, renamed], path) = (files, &paths[1]);
+        assert_fails(synced.sync_all(), libc::ENOSPC);
+        assert_sticks(synced);
+
+        // Its writer has had no error yet, so only the rename can say that the file is not what was written.
+        assert!(poll(TIMEOUT, || Ok(fs::metadata(path)?.len() == 0)).unwrap());
+        assert_fails(fs::rename(path, mount.join("published")), libc::ENOSPC);
+        drop(renamed);
+        assert_cannot_be_published(path, libc::ENOSPC);
+        assert_sync_reports_and_clears(path, libc::ENOSPC);
+    });
 }
 
 /// Returns how many files fitted.
@@ -74,8 +79,8 @@ fn full_drives_refuse_loudly_lose_nothing_and_can_be_emptied() {
         let only_closed = create(&writer.join("only-closed")).unwrap();
         let written = (0..4)
             .try_for_each(|part| only_closed.write_all_at(content(&noise, 0), (part * FILE_BYTES) as u64));
-        assert_fails(written.and(close(only_closed)), libc::ENOSPC);
-        assert_not_published(&writer, &noise[..16 * MIB]);
+        assert_fails(written, libc::ENOSPC);
+        close(only_closed).unwrap();
 
         // An overwrite needs room too. It may find some, but it must not damage what it fails to replace.
         let overwritten = store(&writer.join("0"), content(&noise, 1)).is_ok();

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -270,6 +271,16 @@ impl Directory {
             statistics.f_blocks.saturating_mul(statistics.f_frsize),
             available.saturating_mul(statistics.f_frsize),
         ))
+    }
+
+    /// Tells the file system from all others, on any machine. Clones of a running virtual machine differ only by name.
+    pub fn file_system_id(&self) -> Option<u64> {
+        static MACHINE: std::sync::LazyLock<Option<Vec<u8>>> = std::sync::LazyLock::new(|| {
+            let read = |name| std::fs::read(Path::new("/proc/sys/kernel").join(name)).ok();
+            Some([read("random/boot_id")?, read("hostname")?].concat())
+        });
+        let device = rustix::fs::fstat(&self.lock).ok()?.st_dev;
+        Some(BuildHasherDefault::<DefaultHasher>::new().hash_one((MACHINE.as_ref()?, device)))
     }
 
     /// The names in the directory, except those that an unformatted drive may have too.

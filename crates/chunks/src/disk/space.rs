@@ -89,6 +89,11 @@ impl Space {
         )
     }
 
+    /// What the drive would have to take from the file system to reach its capacity.
+    pub fn wanted_bytes(&self) -> u64 {
+        self.capacity.saturating_sub(self.taken()).saturating_sub(self.preallocated.bytes() - self.reserved)
+    }
+
     pub fn usage(&self) -> Usage {
         self.usage
     }

@@ -139,13 +139,13 @@ impl OpenFile {
         state.errors.check_safe_since(&self.errors_at_open)
     }
 
-    /// Fails if a write through this handle has failed, unless it was only refused for the quota. See [`Client::setattr`](crate::Client::setattr).
+    /// Fails if a write through this handle has failed, unless it was only refused for lack of space. See [`Client::setattr`](crate::Client::setattr).
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_in_valid_session()?)?;
         match self.first_write_error.get() {
             // A caller that got `EINTR` would retry for ever.
             Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
-            Some(error) if error.is_errno(Errno::DQUOT) => Ok(()),
+            Some(error) if error.is_errno(Errno::DQUOT) || error.is_errno(Errno::NOSPC) => Ok(()),
             refused => refused.cloned().map_or(Ok(()), Err),
         }
     }

@@ -80,7 +80,7 @@ impl Dirty {
 
     /// From the first written byte to the last.
     pub fn extent(&self) -> Range<u32> {
-        self.runs[0].start..self.runs[self.runs.len() - 1].end
+        self.view().extent()
     }
 
     pub fn view(&self) -> View<'_> {
@@ -145,6 +145,11 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
+    /// From the first byte to the last.
+    pub fn extent(self) -> Range<u32> {
+        self.runs[0].start..self.runs[self.runs.len() - 1].end
+    }
+
     pub fn covers(self, range: &Range<u32>) -> bool {
         let candidate = self.runs.get(self.runs.partition_point(|run| run.end < range.end));
         candidate.is_some_and(|run| run.start <= range.start)

@@ -457,14 +457,13 @@ impl Core {
             }
             return self.step_down(inode, state).map(|()| None);
         }
-        if let Some(missing) = state.missing_quota(&range) {
-            quota::ask(inode, state, missing)?;
-            return Ok(None);
-        }
         let unsynced = write.unsynced();
         if !state.may_buffer(unsynced) {
             write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
+        }
+        if let Some(missing) = state.missing_quota(&range) {
+            return self.ask_or_drain(inode, state, missing).map(|()| None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
         let uncopied = write
@@ -490,6 +489,7 @@ impl Core {
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
         state.mark_unsynced()?;
+        state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let may_return = !write.must_commit && !state.must_announce(range.end);
         write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));

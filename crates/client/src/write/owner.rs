@@ -85,8 +85,12 @@ impl Core {
     ) {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
-        let copied_bytes = state.bytes_to_copy(piece.index);
-        state.owner.iter_mut().for_each(|owner| owner.copied_bytes += copied_bytes);
+        let (copied_bytes, overwritten_bytes) =
+            (state.bytes_to_copy(piece.index), state.bytes_to_overwrite(piece));
+        if let Some(owner) = &mut state.owner {
+            owner.copied_bytes += copied_bytes;
+            owner.overwritten_bytes += overwritten_bytes;
+        }
         state.record_written(piece.start()..piece.start() + u64::from(piece.length));
         let buffer = state.owner.as_ref().expect("only an owner buffers").outbox.buffers.get(&piece.index);
         state.record_allocated(u64::from(is_hole && !buffer.is_some_and(ChunkBuffer::has_writes)));
@@ -264,6 +268,7 @@ impl Core {
         };
         let (commit, epoch) = (owner.seal(inode.id, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
+        owner.quota_grant = owner.quota_grant.saturating_sub(std::mem::take(&mut owner.overwritten_bytes));
         let (outdated, changes, copied_bytes) = (owner.durable_eofs.len(), owner.changes, owner.copied_bytes);
         state.record_durable_eof();
         inode.changed.notify_all();

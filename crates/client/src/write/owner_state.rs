@@ -15,7 +15,13 @@ pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
     /// The allocated size up to which the owner may grow the file without asking meta.
-    pub(super) quota_grant: u64,
+    pub quota_grant: u64,
+    /// A thread is asking meta for a new grant, and the others wait for it.
+    pub(super) is_asking_for_quota: bool,
+    /// What overwrites have taken of the grant since the last commit. They need room on the drives, but no quota.
+    pub(super) overwritten_bytes: u64,
+    /// The length of the last write that was buffered, or `u64::MAX` before the first.
+    pub(super) last_write_bytes: u64,
     /// The file's chunks, including those that are only buffered. The allocated size does not tell, since it stops at the
     /// size, and shared writes leave chunks bound past the end.
     pub(super) chunks: u64,
@@ -64,6 +70,9 @@ impl Owner {
             chunks: info.grant.as_ref().map_or(0, |(_, layout)| layout.chunk_count()),
             has_dirty_tail: info.has_dirty_tail,
             copied_bytes: 0,
+            is_asking_for_quota: false,
+            overwritten_bytes: 0,
+            last_write_bytes: u64::MAX,
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,

@@ -26,6 +26,9 @@ use crate::chunk_io::ChunkIo;
 use crate::{Error, Result};
 
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
+/// The chunk was promised room, so it goes on trying other chains for this long after a round has found only full ones.
+const SEARCH_FOR_ROOM: Duration = Duration::from_secs(8);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 
 /// A write that has waited this long checks that its chain's servers are alive.
 const SILENCE_AFTER: Duration = Duration::from_millis(100);
@@ -40,7 +43,7 @@ pub(super) struct NewChunk<'a> {
 impl NewChunk<'_> {
     /// Stalls for as long as no chain takes writes.
     pub(super) fn place(&self, io: &ChunkIo, hedging: &Mutex<Hedging>) -> Result<Placed> {
-        let mut earlier = None;
+        let (mut earlier, mut full_since) = (None, None);
         while !self.sends.cancelled.load(Ordering::Relaxed) && !io.is_stopped() {
             let first = self.sends.striping.lock().choose(&io.chunks, self.chunk, self.payload.bytes().len());
             if let Some(first) = first {
@@ -53,7 +56,17 @@ impl NewChunk<'_> {
                 if let Some(placed) = earlier.insert(round.race.into_inner()).placed() {
                     return Ok(placed);
                 }
-                round.error.into_inner().map_or(Ok(()), Err)?;
+                match round.error.into_inner() {
+                    Some(error)
+                        if error.is_refusal(&Refusal::NoSpace)
+                            && Moment::now() - *full_since.get_or_insert_with(Moment::now)
+                                < SEARCH_FOR_ROOM =>
+                    {
+                        std::thread::sleep(PAUSE_WHEN_FULL)
+                    }
+                    Some(error) => return Err(error),
+                    None => {}
+                }
             }
             std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }

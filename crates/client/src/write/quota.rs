@@ -1,50 +1,116 @@
-//! Keeps an owner within its volume's quota. It asks before it buffers, so a write that has returned is never
-//! lost for want of quota.
+//! Keeps an owner within its volume's quota and the cluster's free space. It asks before it buffers, so a write that has
+//! returned is never lost for want of either. One grant covers both.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use catena_wire::meta::{self, Operation, Reply};
+use catena_wire::meta::{self, Operation, Reply, RoomRequest};
 
 use super::Owner;
+use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::piece::{CHUNK, indexes};
-use crate::{Error, Result};
+use crate::piece::{CHUNK, Piece, indexes, pieces};
+use crate::{Error, Result, interrupt};
+
+/// Libraries buffer this much, which is the mount's `st_blksize`, and write the rest of a file as they close it. Programs
+/// often ignore an error there. So a write that may be such a rest, being the first or shorter than the one before, may
+/// use the cluster's margin, and a refusal falls on a write whose error the program sees.
+const LIBRARY_BUFFER_BYTES: u64 = 128 << 10;
 
 /// A quota grant that an owner must ask for.
 pub(super) struct MissingQuota {
     allocated_bytes: u64,
     /// The part of that which is for copies of frozen chunks.
     copied_bytes: u64,
+    /// What overwrites take of the grant, besides `allocated_bytes`.
+    overwritten_bytes: u64,
+    is_overwrite: bool,
+    room: RoomRequest,
 }
 
 impl State {
     /// The quota grant that an owner needs before it writes `range`, or `None` if its grant is enough. An empty range
     /// only makes the file that long.
     pub(super) fn missing_quota(&self, range: &Range<u64>) -> Option<MissingQuota> {
-        let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
-        let is_new = |index: &u64| {
-            !range.is_empty()
-                && self.layout.place(*index).is_none()
-                && owner.outbox.buffers.get(index).is_none_or(|buffer| !buffer.has_writes())
-        };
-        let meta::Attributes { size, allocated_bytes, .. } = self.attributes;
+        let owner = self.owner.as_ref()?;
+        let is_new = |index: &u64| !range.is_empty() && self.is_new_chunk(*index);
         let chunks = owner.chunks + indexes(range).filter(is_new).count() as u64;
-        let grown = chunks.saturating_mul(CHUNK).min(size.max(range.end));
-        let copied: u64 = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
-        let needed = grown.saturating_add(owner.copied_bytes + copied);
-        (needed > owner.quota_grant && (grown > allocated_bytes || copied > 0))
-            .then_some(MissingQuota { allocated_bytes: needed, copied_bytes: owner.copied_bytes + copied })
+        let grown = chunks.saturating_mul(CHUNK).min(self.attributes.size.max(range.end));
+        let copied = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
+        let overwritten = pieces(range.clone()).map(|piece| self.bytes_to_overwrite(piece)).sum();
+        let (mut missing, length) =
+            (self.missing_grant(grown, copied, overwritten)?, range.end - range.start);
+        missing.room.may_use_margin |= length <= LIBRARY_BUFFER_BYTES && length < owner.last_write_bytes;
+        Some(missing)
     }
 
     /// As [`Self::missing_quota`], for punching a hole once the file has `size` bytes. Each frozen chunk that the hole touches is replaced by a new one.
     pub(super) fn missing_quota_to_punch(&self, range: &Range<u64>, size: u64) -> Option<MissingQuota> {
-        let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
         let chunks = self.layout.slice(indexes(range));
         let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy_at_size(index, size)).sum();
-        let grown = owner.chunks.saturating_mul(CHUNK).min(size);
-        let needed = grown.saturating_add(owner.copied_bytes + copied);
-        (needed > owner.quota_grant && copied > 0)
-            .then_some(MissingQuota { allocated_bytes: needed, copied_bytes: owner.copied_bytes + copied })
+        let grown = self.owner.as_ref()?.chunks.saturating_mul(CHUNK).min(size);
+        self.missing_grant(grown, copied, 0).filter(|_| copied > 0)
+    }
+
+    /// For a change that takes the allocated size to `grown`, and copies and overwrites that many more bytes.
+    fn missing_grant(&self, grown: u64, copied: u64, overwritten: u64) -> Option<MissingQuota> {
+        let owner = self.owner.as_ref()?;
+        let (copied_bytes, overwritten_bytes) =
+            (owner.copied_bytes + copied, owner.overwritten_bytes + overwritten);
+        let allocated_bytes = grown.saturating_add(copied_bytes);
+        let added = grown.saturating_sub(self.attributes.allocated_bytes) + copied;
+        if added + overwritten == 0 || allocated_bytes.saturating_add(overwritten_bytes) <= owner.quota_grant
+        {
+            return None;
+        }
+        let views = owner.outbox.buffers.values().flat_map(|buffer| buffer.views());
+        let unsent_bytes =
+            views.map(|view| view.extent().len() as u64).sum::<u64>() + self.unsent_copy_bytes(owner);
+        let room = RoomRequest {
+            unsent_bytes,
+            new_bytes: added + overwritten,
+            may_use_margin: added == 0,
+            may_wait: true,
+        };
+        Some(MissingQuota {
+            allocated_bytes,
+            copied_bytes,
+            overwritten_bytes,
+            is_overwrite: added == 0,
+            room,
+        })
+    }
+
+    /// The size of the frozen chunks that buffered writes have yet to copy.
+    fn unsent_copy_bytes(&self, owner: &Owner) -> u64 {
+        let written = owner.outbox.buffers.iter().filter(|(_, buffer)| buffer.has_writes());
+        written.map(|(&index, _)| self.frozen_bytes(index, self.attributes.size)).sum()
+    }
+
+    fn is_new_chunk(&self, index: u64) -> bool {
+        self.layout.place(index).is_none() && !self.has_buffered_writes(index)
+    }
+
+    fn has_buffered_writes(&self, index: u64) -> bool {
+        self.owner
+            .as_ref()
+            .and_then(|owner| owner.outbox.buffers.get(&index))
+            .is_some_and(|it| it.has_writes())
+    }
+
+    /// The space that a write takes within the file's allocated size. Drives never overwrite in place, and a sparse chunk
+    /// may have had no bytes there. A chunk's dirty runs may be sent together with what lies between them.
+    pub(super) fn bytes_to_overwrite(&self, piece: Piece) -> u64 {
+        if piece.start() >= self.attributes.size
+            || self.is_new_chunk(piece.index)
+            || self.bytes_to_copy(piece.index) > 0
+        {
+            return 0;
+        }
+        let dirty =
+            self.owner.as_ref().and_then(|owner| owner.outbox.buffers.get(&piece.index)?.dirty.as_ref());
+        let (new, old) = (piece.in_chunk(), dirty.map_or(piece.offset..piece.offset, |it| it.extent()));
+        u64::from(old.start.saturating_sub(new.start) + new.end.saturating_sub(old.end))
     }
 
     /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.
@@ -53,26 +119,66 @@ impl State {
     }
 
     fn bytes_to_copy_at_size(&self, index: u64, size: u64) -> u64 {
-        let is_buffered = |owner: &Owner| owner.outbox.buffers.get(&index).is_some_and(|it| it.has_writes());
-        let is_copied = self.locate(index).is_some_and(|chunk| chunk.is_frozen())
-            && !self.owner.as_deref().is_some_and(is_buffered);
-        if is_copied { size.saturating_sub(index * CHUNK).min(CHUNK) } else { 0 }
+        if self.has_buffered_writes(index) { 0 } else { self.frozen_bytes(index, size) }
+    }
+
+    fn frozen_bytes(&self, index: u64, size: u64) -> u64 {
+        let is_frozen = self.locate(index).is_some_and(|chunk| chunk.is_frozen());
+        if is_frozen { size.saturating_sub(index * CHUNK).min(CHUNK) } else { 0 }
     }
 }
 
-/// The ownership may have ended when this returns.
-pub(super) fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()> {
-    let MissingQuota { allocated_bytes, copied_bytes } = missing;
-    let epoch = state.mode.epoch().expect("only an owner has a quota grant");
-    let operation = Operation::RequestQuota { inode: inode.id, epoch, allocated_bytes, copied_bytes };
-    match Guard::unlocked(state, || inode.session.call(operation)) {
-        Ok(Reply::QuotaGrant(quota_grant)) => {
-            state.owner_at(epoch).into_iter().for_each(|owner| owner.quota_grant = quota_grant);
-            Ok(())
+impl Core {
+    /// As [`ask`]. But meta counts what was unsent for as long as the call waits, so this first sends everything if there
+    /// is no room at once.
+    pub(super) fn ask_or_drain(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        mut missing: MissingQuota,
+    ) -> Result<()> {
+        let has_unsent = missing.room.unsent_bytes > 0;
+        missing.room.may_wait = !has_unsent;
+        match ask(inode, state, missing) {
+            Err(error) if has_unsent && error.is(meta::Error::NoSpace) => {
+                self.with_drained(inode, state, |_| ()).map(drop)
+            }
+            outcome => outcome,
         }
-        Ok(_) => Err(Error::unexpected_reply()),
-        // Another thread gave the file up meanwhile.
-        Err(error) if error.is(meta::Error::Recalled) && state.owner_at(epoch).is_none() => Ok(()),
-        Err(error) => Err(error),
     }
+}
+
+/// The caller must check again what is missing, and whether it still owns the file.
+pub(super) fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()> {
+    let MissingQuota { allocated_bytes, copied_bytes, overwritten_bytes, is_overwrite, room } = missing;
+    let owner = state.owner.as_mut().expect("only an owner has a quota grant");
+    if std::mem::replace(&mut owner.is_asking_for_quota, true) {
+        return interrupt::wait(&inode.changed, state);
+    }
+    // The request gives back what is left of the grant.
+    owner.quota_grant = 0;
+    let (epoch, seals) = (owner.epoch, owner.seals);
+    let operation =
+        Operation::RequestQuota { inode: inode.id, epoch, allocated_bytes, copied_bytes, room: Some(room) };
+    let answer = Guard::unlocked(state, || inode.session.call(operation));
+    inode.changed.notify_all();
+    // Another thread may have given the file up meanwhile.
+    let Some(owner) = state.owner_at(epoch) else {
+        return answer
+            .map(drop)
+            .or_else(|error| if error.is(meta::Error::Recalled) { Ok(()) } else { Err(error) });
+    };
+    owner.is_asking_for_quota = false;
+    let granted = match answer {
+        Ok(Reply::QuotaGrant(granted)) => granted,
+        Ok(_) => return Err(Error::unexpected_reply()),
+        // The quota was set after earlier writes had been buffered, and this one needs none.
+        Err(error) if is_overwrite && error.is(meta::Error::ByteQuota) => allocated_bytes,
+        Err(error) => return Err(error),
+    };
+    // A commit takes the grant back.
+    if owner.seals == seals {
+        owner.quota_grant = granted.saturating_add(overwritten_bytes);
+    }
+    Ok(())
 }

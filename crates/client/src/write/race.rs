@@ -14,7 +14,7 @@ use catena_types::{ChainId, Place, Run};
 
 /// How many chains may be receiving one new chunk at the same time.
 pub const MAX_COPIES_AT_ONCE: usize = 3;
-/// When this many chains on different drives are full, so is the cluster.
+/// After this many refusals, the chunk pauses before it tries more chains.
 const MAX_CHAINS_IN_A_ROUND: usize = 8;
 
 /// The chains that one new chunk has been sent to, and which of them acknowledged it first.

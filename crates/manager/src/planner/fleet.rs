@@ -11,8 +11,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use catena_types::heartbeat::{
-    BayInfo, ChainInventory, Counters, GrantId, NewestVersions, Note, Probe, ProbeSubject, ReplicaNote,
-    TargetReport, low_space_bytes,
+    BayInfo, ChainInventory, Counters, FileSystem, GrantId, NewestVersions, Note, Probe, ProbeSubject,
+    ReplicaNote, TargetReport, low_space_bytes, reserve_bytes,
 };
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, Release, StagedVersions, TargetId, Version};
@@ -125,6 +125,7 @@ pub(super) struct Report {
     pub free_bytes: u64,
     pub failure: Option<String>,
     pub is_file_system_full: bool,
+    pub file_system: Option<FileSystem>,
     pub refused_chains: Vec<ChainId>,
     pub has_lost_blocks: bool,
     pub lost_chains: Vec<ChainId>,
@@ -144,6 +145,7 @@ impl Report {
     pub fn absorb(&mut self, report: &TargetReport) {
         self.commit_sequence = self.commit_sequence.max(report.commit_sequence);
         self.free_bytes = report.free_bytes;
+        self.file_system = report.file_system;
         self.counters = report.counters;
         self.is_file_system_full = report.is_file_system_full;
         self.refused_chains.clone_from(&report.refused_chains);
@@ -176,6 +178,11 @@ impl Target {
             || self.report.free_bytes < low_space_bytes(self.record.capacity_bytes)
     }
 
+    /// Whether the drive refuses new chunks.
+    pub fn is_down_to_reserve(&self) -> bool {
+        self.report.is_file_system_full || self.report.free_bytes < reserve_bytes(self.record.capacity_bytes)
+    }
+
     /// Writes to the chain fail for as long as this target is in it.
     pub fn refuses_writes_to(&self, chain: ChainId) -> bool {
         self.report.is_file_system_full
@@ -199,14 +206,14 @@ impl Target {
 
     /// Whether the drive could take `bytes` of the chain, besides the copies that it is receiving, and still
     /// have twice the free space at which it would shed a chain. The margin keeps chains from moving back and
-    /// forth.
+    /// forth, and leaves room for checkpoints and logs.
     pub fn has_ample_room(&self, chain: ChainId, bytes: u64) -> bool {
         let missing = bytes.saturating_sub(
             self.report.chain_inventory(chain).map_or(0, |chain_inventory| chain_inventory.bytes),
         );
-        let arriving = bytes.saturating_mul(self.usage.inbound.copying as u64);
+        let arriving = bytes.saturating_mul(self.usage.inbound.all as u64);
         let left = self.report.free_bytes.saturating_sub(missing).saturating_sub(arriving);
-        left >= 2 * low_space_bytes(self.record.capacity_bytes)
+        left >= 2 * low_space_bytes(self.record.capacity_bytes) + reserve_bytes(self.record.capacity_bytes)
     }
 }
 

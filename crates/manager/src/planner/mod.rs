@@ -78,6 +78,8 @@ mod rebuild;
 mod reconcile;
 mod record;
 mod reorder;
+mod room;
+mod space;
 mod standby;
 mod status;
 mod table;
@@ -182,6 +184,8 @@ pub struct Planner {
     last_reformat: Option<(TargetId, Moment)>,
     suspects: Suspects,
     overview: Overview,
+    survey: space::Survey,
+    claims: room::Claims,
     /// Chains to review at the next plan, because an event has affected them or they are waiting for one.
     watched: BTreeSet<ChainId>,
     watch_cursor: ChainId,
@@ -253,6 +257,8 @@ impl Planner {
             last_reformat: None,
             suspects: Suspects::default(),
             overview: Overview::default(),
+            survey: Default::default(),
+            claims: Default::default(),
             watched: BTreeSet::new(),
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),

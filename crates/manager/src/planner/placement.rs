@@ -4,7 +4,8 @@
 //! those in a failure domain that the chain does not use yet. A large fleet is sampled, not searched. Ties
 //! are broken by a hash, so that every target shares chains with many different servers. Only a repair puts
 //! speed before balance, and takes the target with the least repair work. A target that the copy would leave
-//! short of space comes last.
+//! short of space is taken only for a chain that is down to one copy, or takes no writes. Other copies wait for room, so
+//! that they do not make checkpoints fail.
 
 use std::collections::BTreeSet;
 
@@ -140,7 +141,15 @@ impl Planner {
             let needed = bytes.saturating_mul(1 + target.usage.inbound.copying as u64);
             join.is_none_or(|join| join.fits(target.usage.inbound) && target.report.free_bytes >= needed)
         };
-        let is_fit = |target: &&Target| has_room(target) && self.can_join(chain, target);
+        let may_fill = join.is_none()
+            || chain.members.len() < 2
+            || !chain.has_enough_to_write()
+            || Bug::RepairTakesReserve.is_on();
+        let is_fit = |target: &&Target| {
+            has_room(target)
+                && (may_fill || target.has_ample_room(chain.id, bytes))
+                && self.can_join(chain, target)
+        };
 
         let list = &self.fleet.target_list;
         let sample =
@@ -153,6 +162,20 @@ impl Planner {
         }
         // A join that finds nothing is tried again with another sample. A new chain cannot wait for that.
         best(&mut { sample }).or_else(|| join.is_none().then(|| best(&mut list.iter())).flatten())
+    }
+
+    /// Tells of the chains that lack a copy for which not even the emptiest drive has room.
+    pub(super) fn repair_room_warning(&self) -> Option<String> {
+        let emptiest = self.usable_targets().max_by_key(|target| target.report.free_bytes)?;
+        let waits = |chain: &&ChainRecord| {
+            (2..usize::from(self.settings.copies)).contains(&chain.members.len())
+                && chain.joiner.is_none()
+                && !emptiest.has_ample_room(chain.id, self.fleet.size_of(chain).unwrap_or(0))
+        };
+        let waiting = self.table.records().filter(waits).count();
+        (waiting > 0).then(|| {
+            format!("{waiting} chains wait for room before they are repaired: delete files, or add drives.")
+        })
     }
 
     /// A score that grows with the number of chains that the target and the members already share with each

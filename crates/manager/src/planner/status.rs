@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::BayInfo;
+use catena_types::sabotage::Bug;
 use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::{
     Activity, ActivityKind, ChainHealth, PackedChain, ServerStatus, Space, Status, Table, TargetState,
@@ -103,11 +104,15 @@ impl Planner {
     }
 
     pub(super) fn update_advice(&mut self) {
+        self.survey_if_due();
+        // Once every chain has a drive that is nearly full, clients need to know which drives take nothing at all.
+        let lacks_room =
+            if self.survey.has_roomy_chain { Target::is_nearly_full } else { Target::is_down_to_reserve };
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
         let slow = targets.clone().filter(|target| self.suspects.avoids(target));
         self.overview.slow = slow.map(|target| target.record.id).collect();
         let avoid = targets.filter(|target| {
-            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || self.suspects.avoids(target)
+            !self.fleet.is_presumed_up(target) || lacks_room(target) || self.suspects.avoids(target)
         });
         self.overview.avoid = avoid.map(|target| target.record.id).collect();
         self.overview.space = self.space();
@@ -136,22 +141,6 @@ impl Planner {
         }
     }
 
-    fn space(&self) -> Space {
-        let counted = || {
-            self.fleet
-                .targets
-                .values()
-                .filter(|target| self.fleet.is_presumed_up(target) && target.record.intent == Intent::Serve)
-        };
-        let for_files = |of: fn(&Target) -> u64| {
-            counted().map(of).fold(0, u64::saturating_add) / u64::from(self.settings.copies)
-        };
-        Space {
-            capacity_bytes: for_files(|target| target.record.capacity_bytes),
-            free_bytes: for_files(|target| target.report.free_bytes),
-        }
-    }
-
     fn health(&self) -> (ChainHealth, Vec<UnavailableChain>) {
         // Chains that are still to be made have no copies yet.
         let unmade = self.growing_to.saturating_sub(self.table.len()) as u32;
@@ -167,7 +156,7 @@ impl Planner {
                 let waiting_for = holders.map(|membership| membership.target).collect();
                 let older_copies = copies.remove(&chain.id).unwrap_or_default();
                 unavailable.push(UnavailableChain { chain: chain.id, waiting_for, older_copies });
-            } else if chain.withholds_reads {
+            } else if chain.withholds_reads && !Bug::OutageUnderstated.is_on() {
                 health.unavailable += 1;
             } else if serving < usize::from(chain.min_copies) || !chain.unreconciled.is_empty() {
                 health.read_only += 1;
@@ -325,6 +314,7 @@ impl Planner {
                  `catena trust --drives-are-current`."
             ));
         }
+        warnings.extend(self.repair_room_warning());
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
         if self.fleet.are_evictions_postponed()
             && !self.fleet.servers.values().any(|server| self.fleet.answers(server))

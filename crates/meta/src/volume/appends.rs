@@ -86,6 +86,10 @@ pub(super) struct Record {
 }
 
 impl Record {
+    fn length(&self) -> u64 {
+        self.direct_length.unwrap_or(self.bytes.len() as u64)
+    }
+
     fn cost_bytes(&self) -> usize {
         self.bytes.len() + OVERHEAD_BYTES
     }
@@ -227,7 +231,7 @@ impl Volume {
             if bytes.len() > MAX_APPEND_BYTES {
                 return Err(Error::Invalid.into());
             }
-            self.admit_append(client, inode, bytes.len() as u64)?;
+            self.admit_append(waiter, inode, bytes.len() as u64)?;
             let record = self.waiting_record(waiter, inode, bytes.clone(), None);
             self.enqueue(inode, record);
             self.backlogs.schedule(inode);
@@ -282,7 +286,7 @@ impl Volume {
     ) -> Attempt<Ordered> {
         let client = waiter.client;
         self.check_none_lost(client, inode, oldest)?;
-        self.admit_append(client, inode, length)?;
+        self.admit_append(waiter, inode, length)?;
         let caller_waits =
             matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. })
                 || self.tree.is_end_overwritable(inode)
@@ -306,7 +310,7 @@ impl Volume {
     pub(super) fn direct_ranges_from_last(&self, inode: InodeId) -> impl Iterator<Item = (Key, Range<u64>)> {
         let mut start = self.end_of_backlog(inode);
         self.backlogs[&inode].records.iter().rev().filter_map(move |record| {
-            start -= record.direct_length.unwrap_or(record.bytes.len() as u64);
+            start -= record.length();
             record.direct_length.map(|length| ((record.client, record.sequence), start..start + length))
         })
     }
@@ -612,7 +616,7 @@ impl Volume {
         self.set_last_early_append(inode, client, last.max(known));
     }
 
-    fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
+    fn admit_append(&mut self, waiter: &Waiter, inode: InodeId, length: u64) -> Attempt {
         let size = self.tree.file(inode)?.record.size;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
         let end = self.end_of_backlog(inode) + length;
@@ -623,7 +627,8 @@ impl Volume {
             self.tree.check_layout_fits(inode, &Layout::default())?;
         }
         self.check_quota_to_grow(inode, &(size..end))?;
-        self.contention.record_shared_use(inode, client, self.now.moment);
+        self.check_room(inode, length, false, waiter.since)?;
+        self.contention.record_shared_use(inode, waiter.client, self.now.moment);
         self.complete_backlog(inode)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
         if self.waiters.is_blocked(inode)
@@ -651,6 +656,7 @@ impl Volume {
 
     fn enqueue(&mut self, inode: InodeId, record: Record) {
         self.session(record.client).backlogged.insert(record.sequence);
+        self.room.hold(record.length());
         let backlog = self.backlogs.files.get_mut(&inode).expect("the file is marked");
         self.backlogs.cost_bytes += record.cost_bytes();
         backlog.cost_bytes += record.cost_bytes();
@@ -686,6 +692,7 @@ impl Volume {
         backlog.direct.remove((record.client, record.sequence));
         backlog.cost_bytes -= record.cost_bytes();
         self.backlogs.cost_bytes -= record.cost_bytes();
+        self.room.finish_append(inode, record.length());
         if let Some(session) = self.sessions.get_mut(&record.client) {
             session.backlogged.remove(&record.sequence);
         }

@@ -323,11 +323,10 @@ impl Volume {
             Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
             Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
             Operation::TestLock { inode, lock } => return self.test_lock(waiter, *inode, *lock),
-            Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes } => {
-                let free_bytes = if self.tree.may_keep_replaced_chunks(*inode) { 0 } else { *copied_bytes };
-                let grant =
-                    self.request_quota(client, *inode, *epoch, allocated_bytes.saturating_sub(free_bytes))?;
-                return Ok(Reply::QuotaGrant(grant.saturating_add(free_bytes)));
+            &Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes, room } => {
+                return self
+                    .request_grant(waiter, (inode, epoch), (allocated_bytes, copied_bytes), room)
+                    .map(Reply::QuotaGrant);
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::OrderAppend { inode, bytes, oldest_pending: oldest } => {
@@ -354,7 +353,11 @@ impl Volume {
             }
             Operation::ResumeWriting { inode, epoch, unsynced } => {
                 let may_buffer = self.resume_writing(client, *inode, *epoch, *unsynced)?;
-                return Ok(if may_buffer { self.quota_grant_reply(*inode) } else { Reply::WriteThrough });
+                if !may_buffer {
+                    return Ok(Reply::WriteThrough);
+                }
+                self.top_up_grant_to_buffer(*inode);
+                return Ok(self.quota_grant_reply(*inode));
             }
             Operation::SetAppender { inode, is_appender } => {
                 return self.set_appender(waiter, *inode, *is_appender).map(|()| Reply::Done);
@@ -406,7 +409,7 @@ impl Volume {
             }
             Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(AttemptError::Fail),
             Operation::Reserve { inode, epoch, bytes } => self
-                .reserve(client, *inode, *epoch, bytes.clone())
+                .reserve(client, *inode, *epoch, bytes.clone(), waiter.since)
                 .map(|extends| Outcome::Reserved { extends }),
             Operation::FinishWrite { inode, reserved } => {
                 self.wrote(client, *inode, reserved.clone()).map(done)

@@ -183,6 +183,11 @@ impl Volume {
                 }
                 None
             }
+            Some(Placed { filled: Some(PlacementOutcome::Refused { is_full: true }), .. })
+                if self.may_place_appends_again(inode) =>
+            {
+                None
+            }
             Some(Placed { filled: Some(PlacementOutcome::Refused { is_full }), .. }) => {
                 Some(if is_full { Loss::NoSpace } else { Loss::Damaged })
             }

@@ -117,7 +117,7 @@ impl Volume {
             self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
             info.grant =
                 Some((hold.mode, self.layout_to_send(info.inode, &self.tree.inodes[&info.inode].layout)));
-            info.quota_grant = self.top_up_quota_grant(info.inode, 0);
+            info.quota_grant = self.first_quota_grant(info.inode);
             info.frozen_below = self.tree.frozen_below(info.inode);
         }
     }
@@ -394,7 +394,7 @@ impl Volume {
         let serial = self.next_serial();
         let names = self.hold(client, inode, serial, mode);
         let quota_grant =
-            if let Some(LeaseMode::Owned(_)) = mode { self.top_up_quota_grant(inode, 0) } else { 0 };
+            if let Some(LeaseMode::Owned(_)) = mode { self.first_quota_grant(inode) } else { 0 };
         let stored = &self.tree.inodes[&inode];
         InodeInfo {
             inode,

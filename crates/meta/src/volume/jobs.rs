@@ -330,7 +330,9 @@ impl Volume {
                 self.cleanup.request_sweep(inode);
                 if appends > 0 {
                     self.add_taint(inode, Taint::DirtyTail);
-                    reported(&error).inspect(|&error| self.lose_backlog(inode, error));
+                    if error != JobError::NoSpace || !self.may_place_appends_again(inode) {
+                        reported(&error).inspect(|&error| self.lose_backlog(inode, error));
+                    }
                 }
             }
         }

@@ -52,6 +52,7 @@ mod preallocations;
 mod proposals;
 mod quota;
 mod range_leases;
+mod room;
 mod sessions;
 mod snapshots;
 mod stores;
@@ -71,6 +72,7 @@ use catena_types::{Epoch, FormatLevel, InodeId, Layout, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
+pub use room::Supply;
 pub use sessions::LEASE_EXPIRES_AFTER;
 pub use writing::indexes;
 
@@ -220,6 +222,7 @@ pub struct Volume {
     /// The same.
     unstored_sync_states: SyncStates,
     quota_ledger: QuotaLedger,
+    room: room::RoomLedger,
     cleanup: Cleanup,
     barriers: Barriers,
     view_pages: snapshots::ViewPages,
@@ -260,6 +263,7 @@ impl Volume {
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
             quota_ledger: QuotaLedger::default(),
+            room: Default::default(),
             barriers: Barriers::default(),
             view_pages: Default::default(),
             deletion: None,
@@ -273,6 +277,7 @@ impl Volume {
         }
         volume.drop_senseless_rows();
         volume.inherit_preallocations();
+        volume.inherit_room();
         volume.inherit_sessions();
         volume.inherit_write_epochs();
         volume.inherit_backlogs();
@@ -358,6 +363,7 @@ impl Volume {
         self.tick_deletion();
         self.tick_schedules();
         self.tick_quota();
+        self.tick_room();
         self.tick_trims();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();

@@ -221,6 +221,9 @@ impl Volume {
             Some(target) if target.len() > MAX_TARGET_BYTES => return Err(Error::NameTooLong.into()),
             _ => self.check_may_add_file()?,
         }
+        if new.wants_ownership {
+            self.check_room_for_new_file()?;
+        }
         self.recall_for(&[parent], &[])?;
 
         let mut record = self.new_record(new);

@@ -1,7 +1,7 @@
 //! Space that `fallocate` sets aside for a file. It counts against the quota at once, and lets the file grow by that much
 //! whatever other files take.
 //!
-//! No drive holds it back, since every write goes to fresh space. But a volume sets aside no more than the cluster has free.
+//! The manager takes it off the cluster's free space, so no volume promises that [room](super::room) to other files.
 //!
 //! Invariant: any growth of a file uses up its preallocation, also outside the ranges, or it could be spent twice.
 
@@ -73,7 +73,9 @@ impl Volume {
             return Ok(());
         }
         self.check_quota_for(needed.saturating_sub(ledger.granted_to(inode)))?;
-        if ledger.preallocated_bytes().saturating_add(more) > cluster_free_bytes {
+        if ledger.preallocated_bytes().saturating_add(more)
+            > self.preallocatable_bytes()?.unwrap_or(cluster_free_bytes)
+        {
             return Err(Error::NoSpace.into());
         }
         if self.tree.format_level.allows(Feature::Preallocations) {

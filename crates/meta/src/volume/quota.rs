@@ -3,6 +3,7 @@
 //! An owner buffers writes, so a commit that was refused would lose writes that had returned. Instead an
 //! owner has a *quota grant*: the allocated size up to which it may grow its file without asking. A write
 //! beyond that asks first, and is refused before it is buffered. A commit is never refused for lack of quota.
+//! The same grant covers [room](super::room) on the drives.
 //!
 //! Invariants:
 //! - Stored bytes and granted bytes together stay within the quota. Only an earlier leader's grants, grants
@@ -15,9 +16,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_types::{CHUNK_BYTES, ClientId, Epoch, Feature, InodeId, Moment};
-use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, UNLIMITED, Usage};
+use catena_wire::meta::{
+    Error, LeaseMode, MAX_RESERVE_BYTES, Quota, QuotaLimit, RoomRequest, UNLIMITED, Usage,
+};
 
 use super::garbage::ORPHAN_GRACE;
+use super::waiters::Waiter;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Settings, Volume};
 use crate::tree::Change;
@@ -41,6 +45,11 @@ const CHUNK_BYTES_FACTOR_WITH_BACKUPS: u64 = 8;
 const CHUNK_BYTES_MARGIN: u64 = 32 << 20;
 /// A drive rounds the length of a file's last chunk up to this.
 const DRIVE_UNIT_BYTES: u64 = 4 << 10;
+
+/// What an owner whose file takes `needed` bytes gets in advance, out of `free`.
+pub(super) fn headroom_bytes(needed: u64, free: u64) -> u64 {
+    (needed / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end()).min(free / HEADROOM_DIVISOR)
+}
 
 impl Settings {
     /// The log takes up to three times the records, and the store's history and free pages take more.
@@ -147,7 +156,7 @@ impl Volume {
     }
 
     /// See [`Usage::max_chunk_bytes`]. An unfinished restore keeps any amount of chunks.
-    fn max_chunk_bytes(&self) -> Option<u64> {
+    pub(super) fn max_chunk_bytes(&self) -> Option<u64> {
         let tree = &self.tree;
         let bytes = tree.quota.bytes.filter(|_| tree.spared_below == 0)?.max(tree.bytes_when_limited?);
         let with_backups = CHUNK_BYTES_FACTOR_WITH_BACKUPS + tree.backups.copies_for_failures();
@@ -201,14 +210,18 @@ impl Volume {
     /// Turns a refusal for lack of quota or capacity into a wait, while a file that was unlinked before the
     /// call may yet free some.
     pub(super) fn wait_if_space_is_coming(&self, error: AttemptError, asked: Moment) -> AttemptError {
-        let is_coming = !self.tree.orphans.is_empty()
-            && self.now.moment < self.quota_ledger.last_unlink.min(asked) + UNLINK_FREES_WITHIN;
+        let is_coming = self.may_unlink_free_space(asked);
         match error {
             AttemptError::Fail(Error::ByteQuota | Error::FileQuota | Error::VolumeFull) if is_coming => {
                 self.wait_for_time()
             }
             error => error,
         }
+    }
+
+    pub(super) fn may_unlink_free_space(&self, asked: Moment) -> bool {
+        !self.tree.orphans.is_empty()
+            && self.now.moment < self.quota_ledger.last_unlink.min(asked) + UNLINK_FREES_WITHIN
     }
 
     pub(super) fn check_may_add_file(&self) -> Attempt {
@@ -262,8 +275,33 @@ impl Volume {
         self.check_quota_for(if is_copied { size % CHUNK } else { 0 })
     }
 
-    /// Raises an owner's quota grant to at least `needed`.
-    pub(super) fn request_quota(
+    /// Answers [`Operation::RequestQuota`](catena_wire::meta::Operation::RequestQuota), for which both the quota and the
+    /// drives must have room.
+    pub(super) fn request_grant(
+        &mut self,
+        waiter: &Waiter,
+        (inode, epoch): (InodeId, Epoch),
+        (allocated_bytes, copied_bytes): (u64, u64),
+        room: Option<RoomRequest>,
+    ) -> Attempt<u64> {
+        let uncounted = if self.tree.may_keep_replaced_chunks(inode) { 0 } else { copied_bytes };
+        let by_quota =
+            self.request_quota(waiter.client, inode, epoch, allocated_bytes.saturating_sub(uncounted))?;
+        let max_headroom = by_quota.saturating_add(uncounted).saturating_sub(allocated_bytes);
+        // The previous release does not say what it has sent, and asks for one write at a time.
+        let growth = allocated_bytes.saturating_sub(self.tree.inodes[&inode].allocated_bytes());
+        let new_bytes = growth.min(MAX_RESERVE_BYTES);
+        let room = room.unwrap_or(RoomRequest {
+            unsent_bytes: growth - new_bytes,
+            new_bytes,
+            may_use_margin: false,
+            may_wait: true,
+        });
+        Ok(allocated_bytes + self.request_room(inode, room, (allocated_bytes, max_headroom), waiter.since)?)
+    }
+
+    /// Sets quota aside for an allocated size of at least `needed`, and returns the size that it is enough for.
+    fn request_quota(
         &mut self,
         client: ClientId,
         inode: InodeId,
@@ -280,33 +318,47 @@ impl Volume {
             Some(_) => self.quota_ledger.set_grant(inode, wanted.max(granted)),
             None => {}
         }
-        Ok(self.top_up_quota_grant(inode, needed))
+        self.top_up_quota(inode, needed);
+        Ok(self.tree.inodes[&inode].allocated_bytes().saturating_add(self.owners_quota(inode)))
+    }
+
+    /// Returns the grant of a new owner.
+    pub(super) fn first_quota_grant(&mut self, inode: InodeId) -> u64 {
+        self.top_up_quota(inode, 0);
+        self.hold_idle_room(inode, 0);
+        self.quota_grant(inode)
+    }
+
+    /// For an owner that is about to buffer writes.
+    pub(super) fn top_up_grant_to_buffer(&mut self, inode: InodeId) {
+        self.top_up_room(inode, self.tree.inodes[&inode].allocated_bytes(), self.owners_quota(inode));
     }
 
     /// Adds what headroom can be spared above an allocated size of `needed`.
-    pub(super) fn top_up_quota_grant(&mut self, inode: InodeId, needed: u64) -> u64 {
+    fn top_up_quota(&mut self, inode: InodeId, needed: u64) {
         if let Some(free) = self.free_bytes() {
             let (allocated, granted) =
                 (self.tree.inodes[&inode].allocated_bytes(), self.quota_ledger.granted_to(inode));
             let needed = needed.max(allocated);
-            let headroom = (needed / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end());
-            let wanted = (needed - allocated).saturating_add(headroom.min(free / HEADROOM_DIVISOR));
+            let wanted = (needed - allocated).saturating_add(headroom_bytes(needed, free));
             self.quota_ledger.set_grant(inode, wanted.max(granted));
         }
-        self.quota_grant(inode)
     }
 
+    /// The allocated size up to which the file's owner may write without asking.
     pub(super) fn quota_grant(&self, inode: InodeId) -> u64 {
-        match (self.free_bytes(), self.tree.inode(inode)) {
-            (Some(_), Ok(file)) => file.allocated_bytes().saturating_add(self.quota_ledger.granted_to(inode)),
-            _ => UNLIMITED,
-        }
+        let granted = self.owners_quota(inode).min(self.owners_room(inode));
+        self.tree.inode(inode).map_or(UNLIMITED, |file| file.allocated_bytes().saturating_add(granted))
     }
 
-    /// The most that one range lease may set aside. Near the quota that is less than a chunk, and shared
+    fn owners_quota(&self, inode: InodeId) -> u64 {
+        self.free_bytes().map_or(UNLIMITED, |_| self.quota_ledger.granted_to(inode))
+    }
+
+    /// The most that one range lease may set aside. Near the quota, or on a nearly full cluster, that is less than a chunk, and shared
     /// writes are then counted one by one.
     pub(super) fn spare_bytes(&self) -> u64 {
-        self.free_bytes().map_or(UNLIMITED, |free| free / HEADROOM_DIVISOR)
+        self.free_bytes().unwrap_or(UNLIMITED).min(self.free_room()) / HEADROOM_DIVISOR
     }
 
     /// The quota that is neither used nor granted, or `None` if there is no limit.

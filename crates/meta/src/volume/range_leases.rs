@@ -91,6 +91,7 @@ impl Volume {
         if !leased.is_empty() {
             self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
             self.quota_ledger.add_grant(inode, (leased.end - start) * CHUNK);
+            self.room.hold((leased.end - start) * CHUNK);
             if self.has_other_writer(inode, client) {
                 self.contention.record_slice(inode, self.now.moment);
             }
@@ -122,6 +123,7 @@ impl Volume {
         }
         self.check_publication(client, publication)?;
         returned.iter().for_each(|indexes| self.end_range_leases(inode, indexes));
+        self.room.spend(bound.chunk_count() * CHUNK);
         self.bind(inode, bound.clone());
         self.discard_losers(inode, epoch, discarded);
         if gaps_end > self.tree.inodes[&inode].record.size {
@@ -195,6 +197,15 @@ impl Volume {
         Ok(())
     }
 
+    /// Recalls the range leases of all live clients.
+    pub(super) fn ask_to_publish_ranges(&mut self) {
+        for ((inode, start), (end, holder)) in self.tree.range_leases.clone() {
+            if !self.tree.is_expired(holder) {
+                self.take_range(inode, holder, start..end);
+            }
+        }
+    }
+
     /// Sets the file's times to the present if one of these holders has a range lease, under which it may just have
     /// written. The times are stored, so that they do not go back if the lease is returned unused or is lost.
     pub(super) fn touch_if_leased(&mut self, inode: InodeId, counts: impl Fn(&Self, ClientId) -> bool) {
@@ -243,6 +254,7 @@ impl Volume {
             }
         }
         self.quota_ledger.reduce_grant(inode, (indexes.end - indexes.start) * CHUNK);
+        self.room.release((indexes.end - indexes.start) * CHUNK);
         self.waiters.wake(inode);
     }
 }

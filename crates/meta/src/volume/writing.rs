@@ -15,7 +15,9 @@
 
 use std::ops::Range;
 
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Place, Run};
+use catena_types::{
+    CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Moment, Place, Run,
+};
 use catena_wire::meta::{
     AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Unsynced,
 };
@@ -171,6 +173,7 @@ impl Volume {
         self.change(Change::Writer { inode, client, present: false });
         if self.tree.writers_of(inode).next().is_none() {
             self.quota_ledger.set_grant(inode, 0);
+            self.room.settle_owner(inode, 0);
         }
         if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
@@ -226,7 +229,10 @@ impl Volume {
             record.modified = modified.unwrap_or(record.modified);
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
-        self.quota_ledger.reduce_grant(inode, self.tree.totals.used_bytes().saturating_sub(used_bytes));
+        let grown_bytes = self.tree.totals.used_bytes().saturating_sub(used_bytes);
+        self.quota_ledger.reduce_grant(inode, grown_bytes);
+        let spent_bytes = self.room.settle_owner(inode, grown_bytes);
+        self.hold_idle_room(inode, spent_bytes);
         self.spend_preallocation(inode, self.tree.totals.retained_bytes.saturating_sub(retained_bytes));
         if matches!(then, AfterCommit::Release | AfterCommit::Cache) {
             self.unbind_emptied(inode, &commit.emptied);
@@ -334,6 +340,7 @@ impl Volume {
         inode: InodeId,
         epoch: Epoch,
         bytes: Range<u64>,
+        asked: Moment,
     ) -> Attempt<bool> {
         let size = self.tree.file(inode)?.record.size;
         if bytes.end > MAX_FILE_BYTES {
@@ -348,6 +355,9 @@ impl Volume {
         // That may have taken an expired writer's range lease.
         self.check_shared_writer(client, inode, epoch)?;
         self.check_quota_to_grow(inode, &bytes)?;
+        let is_overwrite =
+            !extends && indexes(&bytes).all(|it| self.tree.inodes[&inode].layout.place(it).is_some());
+        self.check_room(inode, bytes.end - bytes.start, is_overwrite, asked)?;
         if extends && bytes.start < size || self.tree.has_frozen_chunk(inode, indexes(&bytes)) {
             return Err(Error::NeedsOwnership.into());
         } else if extends && self.waiters.is_blocked(inode) {
@@ -377,6 +387,7 @@ impl Volume {
                 reservation: Some((bytes.end, client)),
             });
         }
+        self.room.spend(bytes.end - bytes.start);
         Ok(extends)
     }
 

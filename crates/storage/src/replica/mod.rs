@@ -462,6 +462,9 @@ impl Index for DriveIndex<'_> {
 
     fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool {
         let prepared = self.prepared.take_if(|prepared| prepared.is_for(chunk, patch));
+        if patch.length > 0 && self.target.is_down_to_reserve() && self.state(chunk).is_none() {
+            return false;
+        }
         match prepared.map_or_else(|| self.target.drive.reserve(self.chain, chunk, patch), Ok) {
             Err(Error::NoSpace) => {
                 self.target.refused_chains.lock().insert(self.chain);

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, TICK};
 use catena_chunks::{Class, Drive, Error};
-use catena_types::heartbeat::{Grant, TargetReport, low_space_bytes};
+use catena_types::heartbeat::{FileSystem, Grant, TargetReport, low_space_bytes, reserve_bytes};
 use catena_types::{Chain, ChainId, ChunkId, Moment, Payload, TargetId, Version};
 use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -41,6 +41,8 @@ use crate::replica::peers::Peers;
 
 const MAX_QUEUED_INPUTS: usize = 16_384;
 const INPUTS_BETWEEN_TICKS: usize = 1024;
+/// More than a drive writes between two measurements of its space.
+const MAX_BYTES_PER_TICK: u64 = 512 << 20;
 /// A target whose thread has not ticked for this long counts as hung.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
@@ -90,6 +92,7 @@ pub struct Target {
     last_tick: Mutex<Instant>,
     /// The capacity and the free bytes at the last tick. Asking a hung drive's file system could block the heartbeat.
     space: Mutex<(u64, u64)>,
+    file_system: Mutex<Option<FileSystem>>,
     background_lock: Mutex<()>,
     /// See [`TargetReport::refused_chains`].
     pub refused_chains: Mutex<BTreeSet<ChainId>>,
@@ -133,6 +136,7 @@ impl Target {
             id: drive.id(),
             lineage_guard,
             positions,
+            file_system: Mutex::default(),
             space: space.into(),
             lost_chunks,
             damaged_orphans: DamagedOrphans::new(damaged_orphans),
@@ -237,6 +241,7 @@ impl Target {
             lost_chains: self.lost_chunks.chains(),
             volume_bytes,
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
+            file_system: *self.file_system.lock(),
             was_granted: Some(self.was_granted.load(Relaxed)),
         }
     }
@@ -303,9 +308,17 @@ impl Target {
         (!self.has_failed()).then(|| replicas.entry(chain).or_insert_with(new).clone())
     }
 
+    /// Whether the drive takes no new chunks. Unless the last measurement was far from that, it measures afresh.
+    pub fn is_down_to_reserve(&self) -> bool {
+        let (capacity_bytes, free_bytes) = *self.space.lock();
+        let reserve = reserve_bytes(capacity_bytes);
+        free_bytes < reserve + MAX_BYTES_PER_TICK && self.drive.space().1 < reserve
+    }
+
     fn measure_space(&self) {
         let (capacity_bytes, free_bytes) = self.drive.space();
         *self.space.lock() = (capacity_bytes, free_bytes);
+        *self.file_system.lock() = self.drive.file_system();
         if free_bytes >= low_space_bytes(capacity_bytes) {
             self.refused_chains.lock().clear();
         }

@@ -509,6 +509,8 @@ pub enum Operation {
         /// something keeps the originals.
         #[serde(default)]
         copied_bytes: u64,
+        /// The room that the owner needs on the drives. The previous release does not say.
+        room: Option<RoomRequest>,
     },
     /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and
     /// before the first overwrite of the chunk in which the file may end, which must not overtake an

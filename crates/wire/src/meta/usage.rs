@@ -27,6 +27,19 @@ pub enum QuotaLimit {
     Files(Option<u64>),
 }
 
+/// The [room](crate::room) that an owner needs. It gives back the rest of what it had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomRequest {
+    /// What it has buffered, and not yet stored on the drives.
+    pub unsent_bytes: u64,
+    /// What its next write takes.
+    pub new_bytes: u64,
+    /// Whether that write may use [`Room::margin_bytes`](crate::room::Room::margin_bytes).
+    pub may_use_margin: bool,
+    /// Whether the call may wait for room. If not, it is refused at once.
+    pub may_wait: bool,
+}
+
 /// How much a volume holds, beside its quota and its capacity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {

@@ -104,6 +104,7 @@ impl Bay {
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
             is_file_system_full: drive.is_full,
+            file_system: None,
             refused_chains: Vec::new(),
             has_lost_blocks: drive.lost().next().is_some(),
             volume_bytes: None,

@@ -8,6 +8,7 @@ mod placement;
 mod repair;
 mod restarts;
 mod restores;
+mod space;
 mod stragglers;
 mod upgrades;
 

@@ -94,7 +94,8 @@ fn a_client_follows_the_table_by_its_changes_across_a_failover() {
     let mut cluster = Cluster::of(6);
     let whole = cluster.planner.table(0);
     assert_eq!((whole.chains.len(), whole.chain_count, whole.has_more), (128, 128, false));
-    assert_eq!(whole.space.capacity_bytes, 4 << 40);
+    // 4 TiB, less the drives' reserves and the cluster's margin.
+    assert_eq!(whole.space.capacity_bytes >> 30, 4089);
     cluster.set([2], State::Killed);
     cluster.run(seconds(3));
     assert_eq!(cluster.planner.table(0).avoid, []);

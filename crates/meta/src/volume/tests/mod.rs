@@ -12,6 +12,7 @@ mod namespace;
 mod proposals;
 mod quota;
 mod recovery;
+mod room;
 mod scale;
 mod senseless_logs;
 mod simulation;

@@ -19,7 +19,10 @@ impl Rig {
         allocated_bytes: u64,
     ) -> Result<u64, Error> {
         let (inode, epoch) = (info.inode, mode(info).epoch().unwrap());
-        match self.call(client, Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes: 0 })? {
+        match self.call(
+            client,
+            Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes: 0, room: None },
+        )? {
             Reply::QuotaGrant(quota_grant) => Ok(quota_grant),
             other => panic!("{other:?}"),
         }

@@ -1,0 +1,34 @@
+//! How the volumes share the cluster's free space.
+//!
+//! A write is buffered only once *room* has been promised for it. Each volume's leader makes those promises, up to a limit
+//! that it renews with the manager several times a second. The limits of all volumes together fit on the drives.
+
+use serde::{Deserialize, Serialize};
+
+/// What a volume's leader has taken of the cluster's free space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomClaim {
+    /// The leader's volume.
+    pub volume: u16,
+    /// The leader's term.
+    pub term: u64,
+    /// What it has promised to writes that the drives' last reports may not include.
+    pub promised_bytes: u64,
+    /// The [`Room::limit_bytes`] that it goes by until it has the answer.
+    pub limit_bytes: u64,
+    /// What `fallocate` has set aside.
+    pub preallocated_bytes: u64,
+}
+
+/// The manager's answer to a [`RoomClaim`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// How much the volume may have promised, counting what it has stored since the drives were measured.
+    pub limit_bytes: u64,
+    /// How much more it may promise to overwrites, which soon free as much as they take, and to the last bytes of files.
+    pub margin_bytes: u64,
+    /// The free space that other volumes have not taken. The volume's own preallocations must fit into it.
+    pub available_bytes: u64,
+    /// How long ago the drives were measured, at most.
+    pub age_ms: u32,
+}
