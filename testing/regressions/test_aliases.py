@@ -56,8 +56,7 @@ def opened_twice(lab, name, change):
     return older, os.open(lab.path(0, there.name), os.O_RDWR), there
 
 
-def stores_around_growth_through_an_alias(lab):
-    """For each kind of growth, a name, and the twelve bytes that another host then reads at the old end."""
+def test_a_synced_store_survives_after_its_host_has_extended_the_file_through_an_alias(lab):
     lab.up()
     for change, (call, grow) in itertools.product([renamed, restricted], GROWTH.items()):
         older, newer, there = opened_twice(lab, f"{change.__name__}-{call}", change)
@@ -66,19 +65,8 @@ def stores_around_growth_through_an_alias(lab):
         grow(newer)
         mapping.store(OLD_SIZE + 4, b"late")
         mapping.sync()
-        yield there.name, read_file(there, OLD_SIZE - 4, 12)
-
-
-def test_a_synced_store_survives_after_its_host_has_extended_the_file_through_an_alias(lab):
-    for name, found in stores_around_growth_through_an_alias(lab):
-        # The next test refuses the second outcome.
-        expect(found in (b"kept\0\0\0\0late", b"keptpastlate"), f"{name} has {found} at its old end")
-
-
-@known_issue("store-past-the-end-survives-growth", sometimes=True)
-def test_a_store_past_the_end_is_gone_after_growth_through_an_alias(lab):
-    for name, found in stores_around_growth_through_an_alias(lab):
-        expect(found == b"kept\0\0\0\0late", f"{name} has {found} at its old end")
+        found = read_file(there, OLD_SIZE - 4, 12)
+        expect(found == b"kept\0\0\0\0late", f"{there.name} has {found} at its old end")
 
 
 def test_reading_reaches_the_bytes_that_its_host_has_added_through_an_alias(lab):

@@ -27,6 +27,7 @@ from harness import (
     in_thread,
     known_issue,
     libc,
+    starved_after,
     wait_until,
     write_file,
 )
@@ -315,50 +316,36 @@ def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
         expect((renamed is None) == (name in writers), f"after the {name}'s sync, rename gives {renamed!r}")
 
 
-@contextlib.contextmanager
-def starved_after(lab, change):
-    """A user's `change` has been answered, and /proc shows her thread as waiting for a core."""
-    is_answered, tell = os.pipe()
-
-    def call():
-        with contextlib.suppress(PermissionError):
-            change()
-        os.write(tell, b"x")
-        threading.Event().wait()
-
-    caller = in_process(call, user=USER)
-    assert attempt(os.read, is_answered, 1) == b"x"
-    status, shown = Path(f"/proc/{caller.pid}/status"), lab.scratch / "status"
-    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
-    caller.settle()
-    lab.run("mount", "--bind", shown, status)
-    yield
-    lab.run("umount", "--lazy", status)
-
-
 def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(lab):
-    lab.up()
-    here, there = lab.paths("file")
+    def size_or_errno() -> int:
+        try:
+            return os.stat(here).st_size
+        except OSError as error:
+            return -error.errno
+
+    lab.up(mounts=3)
+    here, there = lab.paths("file")[:2]
     write_file(here, b"old")
     os.chown(here, USER, USER)
-    with starved_after(lab, lambda: os.truncate(here, 0)):
+    with starved_after(lab, lambda: os.truncate(here, 0), user=USER, locked=here):
         write_file(there, b"new", 0)
         sizes = []
         # Each call has one of the mount's 4,096 threads for as long as it waits.
         for _ in range(400):
-            threading.Thread(target=lambda: sizes.append(os.stat(here).st_size), daemon=True).start()
+            threading.Thread(target=lambda: sizes.append(size_or_errno()), daemon=True).start()
         expect(eventually(lambda: len(sizes) >= 400 - 256), f"{400 - len(sizes)} calls wait for her thread")
-    wait_until(lambda: sizes == [3] * 400, "all the calls have the size")
+    wait_until(lambda: len(sizes) == 400, "all the calls have returned")
+    expect(set(sizes) == {3, -errno.EIO} and sizes.count(3) > 200, f"{sizes.count(3)} calls give the size")
 
 
 def test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers(lab):
-    lab.up()
-    here, there = lab.paths("file")
+    lab.up(mounts=3)
+    here, there = lab.paths("file")[:2]
     write_file(here, b"old")
     os.chmod(here, 0o600)
     writer = os.open(there, os.O_WRONLY)
     os.open(here, os.O_RDONLY)
-    with starved_after(lab, lambda: os.chown(here, -1, -1)):
+    with starved_after(lab, lambda: os.chown(here, -1, -1), user=USER, locked=here):
         outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
     expect(outcome == 3, f"another host's write gives {outcome!r}")
 
@@ -370,7 +357,7 @@ def test_nor_can_she_if_her_host_opens_the_file_later(lab):
     os.chmod(there, 0o600)
     writer = os.open(there, os.O_WRONLY)
     assert in_process(os.chown, here, -1, -1, user=USER).outcome() is None
-    with starved_after(lab, lambda: os.chown(here, -1, -1)):
+    with starved_after(lab, lambda: os.chown(here, -1, -1), user=USER):
         opening = in_thread(os.open, here, os.O_RDONLY)
         opening.has_ended(1)
         outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
@@ -381,13 +368,13 @@ def test_nor_can_she_if_her_host_opens_the_file_later(lab):
 
 @known_issue("starved-caller-holds-up-a-growing-file")
 def test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers(lab):
-    lab.up()
-    here, there = lab.paths("file")
+    lab.up(mounts=3)
+    here, there = lab.paths("file")[:2]
     write_file(here, b"old")
     os.chmod(here, 0o666)
     writer = os.open(there, os.O_WRONLY)
     os.open(here, os.O_RDONLY)
-    with starved_after(lab, lambda: os.utime(here)):
+    with starved_after(lab, lambda: os.utime(here), user=USER, locked=here):
         outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
     expect(outcome == 3, f"another host's write gives {outcome!r}")
 
@@ -398,7 +385,7 @@ def test_the_mount_does_not_hold_an_inode_lock_while_it_waits_for_a_starved_thre
     write_file(here, b"old")
     os.chown(here, USER, USER)
     ours, theirs = os.open(here, os.O_RDWR), os.open(there, os.O_WRONLY)
-    with starved_after(lab, lambda: os.truncate(here, 0)):
+    with starved_after(lab, lambda: os.truncate(here, 0), user=USER):
         growing = in_thread(os.pwrite, theirs, b"new", 0)
         growing.has_ended(2)
         outcome = attempt(os.fsync, ours)

@@ -620,10 +620,7 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_a_punch_or_a_trunca
         expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(0, "file"), 8))
 
 
-SOMETIMES_ZEROES = known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
-
-
-@pytest.mark.parametrize("call", ["fstat", "stat", pytest.param("chmod", marks=SOMETIMES_ZEROES)])
+@pytest.mark.parametrize("call", ["fstat", "stat", "chmod"])
 def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter(lab, call):
     lab.up(mounts=3)
     expect_no_zeros_when_found_shorter(lab, call)
@@ -639,7 +636,6 @@ def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_rel
     expect_no_zeros_when_found_shorter(lab, call)
 
 
-@SOMETIMES_ZEROES
 def test_a_mapping_keeps_what_another_host_writes_while_a_nice_stat_waits_for_a_core(lab):
     lab.up(mounts=3)
     expect_no_zeros_when_found_shorter(lab, "fstat", niceness=19)
@@ -665,7 +661,6 @@ def expect_no_zeros_when_found_shorter(lab, call, niceness=0):
     expect_no_passing_zeros(lab, lambda: os.truncate(lab.path(2, "file"), 8))
 
 
-@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(PAGE))
@@ -678,7 +673,7 @@ def test_a_modified_page_keeps_what_another_host_writes_just_after_a_truncate(la
     expect_no_passing_zeros(lab, store_and_truncate)
 
 
-def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20, may_be_refused=False):
+def expect_no_zeros_after_slow_truncates(lab, modify, may_be_refused=False):
     """Host 1 writes just after host 0's truncate. `modify` returns what `mapped_by_one_host` does."""
     lab.up()
     done, core = lab.scratch / "done", {random.choice([*os.sched_getaffinity(0)])}
@@ -717,12 +712,9 @@ def expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=20, may_be_r
         done.unlink()
         assert is_lost or os.pread(theirs, 1, 0) + os.pread(theirs, 8, 64) == b"s" + number(5)
     complaint = f"in {losses} of 20 turns, loads give the other host's write, and then zeros"
-    # The known issue is rare. More is the fixed bug, so this is an `assert`, which no mark excuses.
-    assert losses <= excused_turns, complaint
     expect(losses == 0, complaint)
 
 
-@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 @pytest.mark.parametrize("age", ["new", "old"])
 def test_a_slow_truncate_under_a_modified_page_does_not_zero_another_hosts_later_write(lab, age):
     def modify(name):
@@ -730,10 +722,9 @@ def test_a_slow_truncate_under_a_modified_page_does_not_zero_another_hosts_later
         mapping.store(0, b"s")
         return ours, mapping, theirs
 
-    expect_no_zeros_after_slow_truncates(lab, modify, excused_turns=3)
+    expect_no_zeros_after_slow_truncates(lab, modify)
 
 
-@known_issue("kernel-zeroed-another-hosts-later-write", sometimes=True)
 def test_a_slow_truncate_under_two_hosts_modified_pages_does_not_zero_a_later_write(lab):
     def modify(name):
         ours, mapping, theirs = mapped_by_one_host(lab, "old", name)
@@ -1155,8 +1146,6 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores)
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
 
 
-# A slow set-up can let the `stat` end first.
-@known_issue("truncate-waited-for-a-slow-page-read", sometimes=True)
 def test_a_truncate_that_goes_ahead_of_a_stat_does_not_wait_for_the_recall_that_the_stat_holds_up(lab):
     lab.up()
 

@@ -13,7 +13,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     write_file,
@@ -21,16 +20,15 @@ from harness import (
 
 LONG, SHORT = 100_000, 50_000
 MS_BIND = 4096
-STALE_END = known_issue("seek-to-the-end-gave-an-old-size", sometimes=True)
 
 
-@pytest.mark.parametrize("is_covered", [False, pytest.param(True, marks=STALE_END)])
+@pytest.mark.parametrize("is_covered", [False, True])
 def test_a_seek_finds_the_end_of_a_shortened_file_whose_pages_are_being_dropped(lab, is_covered):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"x" * LONG)
     modes = os.O_RDONLY, os.O_WRONLY, os.O_RDWR
     seeking, truncating, overwriting = map(os.open, lab.paths("file"), modes)
-    if is_covered:  # The mount then cannot make the kernel fetch the size.
+    if is_covered:
         lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0, ""))
 
     def load():

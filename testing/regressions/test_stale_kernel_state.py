@@ -7,7 +7,6 @@ import fcntl
 import mmap
 import os
 import random
-import re
 import signal
 import threading
 import time
@@ -28,6 +27,7 @@ from harness import (
     known_issue,
     libc,
     read_file,
+    starved_after,
     summary,
     wait_until,
     write_file,
@@ -262,23 +262,17 @@ def test_a_mount_can_be_upgraded_while_it_opens_files_that_another_host_extends(
         thread.result()
 
 
-def test_an_upgrade_waits_for_a_slow_raise_of_the_remembered_size(lab):
-    lab.up()
-    here, there = lab.paths("file")
+def test_an_upgrade_does_not_lose_a_slow_raise_of_the_remembered_size(lab):
+    lab.up(mounts=3)
+    here, there = lab.paths("file")[:2]
     write_file(here, b"old")
-    ours, theirs, is_answered = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY), threading.Event()
-    truncating = in_thread(lambda: (os.truncate(here, 0), is_answered.set(), threading.Event().wait()))
-    assert is_answered.wait(60)
-    # The raise waits for this thread, which seems to have no core on which to apply the truncate's answer.
-    status, shown = Path(f"/proc/{truncating.pid}/status"), lab.scratch / "status"
-    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
-    lab.run("mount", "--bind", shown, status)
-    growing = in_thread(os.pwrite, theirs, b"new", 0)
-    assert eventually(lambda: os.fstat(theirs).st_size == 3, 60)
-    assert not growing.has_ended(1)
-    remount = in_thread(lambda: lab.catena("remount", lab.path(0), check=False))
-    eventually(lambda: remount.has_ended() or "size delays the handover" in lab.log("mount-0"), 60)
-    lab.run("umount", "--lazy", status)
+    ours, theirs = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
+    with starved_after(lab, lambda: os.truncate(here, 0), locked=here):
+        growing = in_thread(os.pwrite, theirs, b"new", 0)
+        assert eventually(lambda: os.fstat(theirs).st_size == 3, 60)
+        assert not growing.has_ended(1)
+        remount = in_thread(lambda: lab.catena("remount", lab.path(0), check=False))
+        remount.has_ended(3)
     expect(remount.result().status == 0, remount.result().stderr)
     assert growing.result() == 3
     expect(read_asynchronously(ours, 0, 4) == b"new", "a read stops at the old size")
@@ -317,7 +311,6 @@ def test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added(lab,
     expect(found == b"b" * PAGE, f"the second page reads as {summary(found)}")
 
 
-@known_issue("false-end-of-file-at-the-remembered-size")
 def test_reading_on_a_host_that_is_cut_off_does_not_stop_at_the_old_end(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -923,12 +916,9 @@ def test_a_lock_is_free_after_its_last_close_although_the_mount_is_slow_to_hear_
     expect(not asking.result() or time.monotonic() - began >= 2, "a free lock was refused")
 
 
-@pytest.mark.parametrize(
-    "access", [os.O_RDWR, pytest.param(os.O_WRONLY, marks=known_issue("wrong-position-after-an-append"))]
-)
-def test_the_position_after_an_append_is_the_end_of_its_record(lab, access):
+def test_the_position_after_an_append_is_the_end_of_its_record(lab):
     lab.up()
-    ours, theirs = (os.open(path, access | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND) for path in lab.paths("log"))
     os.write(theirs, b"theirs")
     os.fsync(theirs)
     os.write(ours, b"ours")
@@ -1001,7 +991,6 @@ def test_a_host_can_go_on_writing_a_log_that_another_host_has_emptied(lab):
     expect(outcome == 6, f"the write gives {outcome!r}")
 
 
-@known_issue("sendfile-into-a-file-was-refused")
 def test_sendfile_can_write_a_slice_after_another_host_has_written_the_next(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -1246,19 +1235,13 @@ def test_a_raise_waits_for_the_mounts_own_memory_map(lab):
 
 
 def test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core(lab):
-    lab.up()
-    here, there = lab.paths("file")
+    lab.up(mounts=3)
+    here, there = lab.paths("file")[:2]
     write_file(here, b"old")
-    ours, is_answered = os.open(here, os.O_RDWR), threading.Event()
-    truncating = in_thread(lambda: (os.ftruncate(ours, 0), is_answered.set(), threading.Event().wait()))
-    assert is_answered.wait(60)
-    # This is how /proc shows a thread that has its answer, and no core on which to apply the size in it.
-    status, shown = Path(f"/proc/{truncating.pid}/status"), lab.scratch / "status"
-    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
-    lab.run("mount", "--bind", shown, status)
-    growing = in_thread(lambda: (write_file(there, b"new", 0), os.fstat(ours).st_size))
-    is_early = growing.has_ended(5)
-    lab.run("umount", "--lazy", status)
+    ours = os.open(here, os.O_RDWR)
+    with starved_after(lab, lambda: os.ftruncate(ours, 0), locked=here):
+        growing = in_thread(lambda: (write_file(there, b"new", 0), os.fstat(ours).st_size))
+        is_early = growing.has_ended(5)
     expect(not is_early, "the size was raised while the truncate could still lower it")
     assert growing.result()[1] == 3
 

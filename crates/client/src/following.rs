@@ -6,6 +6,7 @@
 //! A client with a cached or owned lease follows at no cost, since nobody else can write. It tells meta when it gives
 //! that lease up. A writer likewise pays nothing until meta says that another client follows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,6 +111,26 @@ impl Client {
     /// Whether any handle follows the file's size.
     pub fn is_following(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.handles > 0)
+    }
+
+    /// Whether the file is followed, and its writers may soon stop waiting for this client, which has not heard from meta.
+    pub fn may_miss_sizes(&self, inode: InodeId) -> bool {
+        self.core
+            .inodes
+            .get(inode)
+            .is_some_and(|inode| inode.session.is_running_out() && inode.state.lock().following.handles > 0)
+    }
+
+    /// All such files, and whether each is open for appending.
+    pub fn files_that_may_miss_sizes(&self) -> BTreeMap<InodeId, bool> {
+        let mut files = BTreeMap::new();
+        if self.core.sessions.all().iter().any(|session| session.is_running_out()) {
+            for file in self.core.handles.all() {
+                files.insert(file.inode.id, file.inode.state.lock().appenders.is_any());
+            }
+        }
+        files.retain(|&inode, _| self.may_miss_sizes(inode));
+        files
     }
 
     /// Follows the file again if this client should, and meta may not know: the session has expired, or was a

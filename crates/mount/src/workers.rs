@@ -116,6 +116,13 @@ impl Workers {
             .write_parts
             .await_receivers
             .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
+        let asked = workers.clone();
+        workers
+            .adapter
+            .sizes
+            .queue
+            .await_receivers
+            .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
         (0..receivers).try_for_each(|_| workers.spawn(None))?;
         Ok(workers)
@@ -142,7 +149,7 @@ impl Workers {
                 return Ok(stopped_at);
             }
             std::thread::sleep(QUIESCE_POLL_INTERVAL);
-            if !self.device.may_await_request() {
+            if self.device.notifications() == 0 {
                 unblocked_at = Instant::now();
             }
         }
@@ -206,6 +213,7 @@ impl Workers {
             };
             let request = Request::parse(&buffer[..length])?;
             let header = request.header;
+            let _counted = self.adapter.sizes.queue.receive(header);
             self.note_release(&request);
             if header.opcode == opcode::WRITE {
                 self.adapter.receive_write(Request { header, arguments: request.arguments.clone() });
@@ -259,6 +267,7 @@ impl Workers {
     fn serve_again(&self, slot: &Slot) -> Option<u64> {
         self.gate.begin_serving(slot);
         let request = slot.reclaim(&self.device)?;
+        let _counted = self.adapter.sizes.queue.receive(request.header);
         let Some(bytes) = slot.repeatable_request() else {
             self.fail_inherited(request);
             return None;

@@ -3,6 +3,7 @@
 from .calls import HUNG, Killed, attempt, eventually, in_process, in_thread, wait_until
 from .files import CHUNK, KIB, MIB, PAGE, AsyncIo, Mapping, checked, libc, read_file, write_file
 from .lab import Lab, calls_in_progress, freeze, metric
+from .starving import starved_after
 from .verdicts import BrokenPromise, expect, known_issue, summary
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "libc",
     "metric",
     "read_file",
+    "starved_after",
     "summary",
     "wait_until",
     "write_file",

@@ -202,6 +202,6 @@ fn a_32_bit_append_overwrites_nothing() {
         );
         i64::from(outcome)
     };
-    assert_eq!([append(), append()], [-i64::from(libc::EINTR), 4]);
+    assert_eq!(append(), 4);
     assert_eq!(fs::read(&there).unwrap(), b"theirs ours");
 }

@@ -181,11 +181,9 @@ fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
     assert_eq!(fs::read(&there).unwrap(), b"112233004465");
 }
 
-/// A `stat` between two steps of `io_submit` makes the kernel let go of an append. That is too brief to arrange, but what
-/// then arrives is a write at the old size whose caller has moved on, as here. Neither the descriptor's earlier plain
-/// writes nor the time since the `stat` show that it is no append.
+/// The `stat` raises the size under the inode lock, so no append can have the old size.
 #[test]
-fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it_comes() {
+fn a_write_at_a_size_that_a_stat_has_replaced_is_not_refused() {
     let ring = IoUring::new(2);
     if lacks(ring.is_ok(), "io_uring") {
         return;
@@ -198,9 +196,7 @@ fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it
     near.write_all_at(b"33", 4).unwrap();
     std::thread::sleep(std::time::Duration::from_millis(2100));
     let mut write = |bytes, offset| without_trace(&mut ring, ring_write(&near, bytes, offset, 0));
-    assert_eq!([write(b"4", 3), write(b"5", 2)], [1, -libc::EINTR]);
-    assert_eq!(fs::read(&there).unwrap(), b"112433");
-    assert_eq!(write(b"5", 2), 1);
+    assert_eq!([write(b"4", 3), write(b"5", 2)], [1, 1]);
     assert_eq!(fs::read(&there).unwrap(), b"115433");
 }
 

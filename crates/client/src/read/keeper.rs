@@ -3,21 +3,17 @@
 //! The kernel then zeroes part of a page by itself, and first waits for a read of that page. If the lease had gone back,
 //! that read could bring another host's later write, which the kernel would zero.
 //!
-//! Only recalls wait. This host's own writes and truncates cannot begin until the kernel has finished a punch or a truncate,
-//! and the mount holds them back for a `stat`.
+//! Only recalls wait. This host's own writes and truncates cannot begin until the kernel has finished.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use catena_types::{InodeId, Moment};
+use catena_types::InodeId;
 use catena_wire::meta::{AfterCommit, Unsynced, Want};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::{Client, Result, interrupt};
-
-/// The caller may get no core, or its page may be waiting for a chain.
-const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
 
 /// The keepers of one file's lease.
 #[derive(Default)]
@@ -65,14 +61,12 @@ impl State {
 }
 
 impl Inode {
-    /// Call just before the lease is given up for another host's sake. Returns how long it has waited.
-    pub fn await_keepers(&self, state: &mut Guard<'_>) -> Duration {
-        let began = Instant::now();
+    /// Call just before the lease is given up for another host's sake.
+    pub fn await_keepers(&self, state: &mut Guard<'_>) {
         state.pages.keepers.waiters += 1;
-        self.changed.wait_while_until(state, |state| state.is_lease_kept(), began + MAX_RECALL_DELAY);
+        self.changed.wait_while(state, |state| state.is_lease_kept());
         state.pages.keepers.waiters -= 1;
         self.changed.notify_all();
-        began.elapsed()
     }
 }
 
@@ -107,11 +101,10 @@ impl Core {
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
     ) -> Result<()> {
-        let mut waited = Duration::ZERO;
         loop {
-            waited += inode.await_keepers(state);
+            inode.await_keepers(state);
             let has_given_up = self.after_dropping_pages(inode, state, |state| {
-                if state.is_lease_kept() && waited < MAX_RECALL_DELAY {
+                if state.is_lease_kept() {
                     return Ok(false);
                 }
                 self.give_up_mode_at_once(inode, state, AfterCommit::Release).map(|_| true)
@@ -123,14 +116,11 @@ impl Core {
     }
 
     fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
-        let gives_up_at = Moment::now() + MAX_RECALL_DELAY;
         while !state.owns_only_for_stores() {
             if state.is_drop_held_up_by_truncate() {
                 if state.truncate_may_keep_lease() {
                     return Ok(true);
-                } else if Moment::now() > gives_up_at
-                    || (state.pages.truncates.is_this_threads() && state.owner.is_none())
-                {
+                } else if !state.pages.truncates.is_this_threads() || state.owner.is_none() {
                     break;
                 }
                 inode.changed.wait_for(state, Duration::from_millis(1));

@@ -141,14 +141,6 @@ impl Client {
             || self.core.inodes.invalidator.is_dropping(inode)
     }
 
-    /// Whether pages of the file have been read since their last drop, and none is being read under a lease now.
-    pub fn has_settled_pages(&self, inode: InodeId) -> bool {
-        self.core.inodes.get(inode).is_some_and(|inode| {
-            let pages = &inode.state.lock().pages;
-            pages.may_exist && pages.readers == 0
-        })
-    }
-
     /// The next time at which this client will have pages dropped, unless it hears from meta first.
     pub fn next_expiry_of_pages(&self) -> Option<Moment> {
         let (sessions, now) = (self.core.sessions.all(), Moment::now());

@@ -46,6 +46,7 @@ pub(crate) struct Session {
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
     /// dropped.
     valid_until: AtomicU64,
+    created: Moment,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
     /// Replies with a lower serial were made before the last join, and grant nothing.
@@ -100,6 +101,7 @@ impl Session {
             identity: Mutex::new(identity),
             link: watch::Sender::new(Link::Searching),
             valid_until: AtomicU64::new(0),
+            created: Moment::now(),
             expired_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
@@ -128,6 +130,11 @@ impl Session {
 
     pub fn allows_pages(&self) -> bool {
         Moment::now() < self.pages_valid_until()
+    }
+
+    /// Whether the lease is about to end, or has ended. A new session is given a moment to join.
+    pub fn is_running_out(&self) -> bool {
+        !self.allows_pages() && Moment::now() > self.created + PAGE_DROP_MARGIN
     }
 
     /// Whether [`Self::pages_valid_until`] has passed since this last returned true.

@@ -31,6 +31,10 @@ enum AtMeta {
 }
 
 impl Appenders {
+    pub fn is_any(&self) -> bool {
+        self.handles > 0
+    }
+
     pub fn is_claimed(&self) -> bool {
         matches!(self.at_meta, AtMeta::Perhaps | AtMeta::Yes)
     }

@@ -5,11 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, SetIdRule, XattrMode};
 use rustix::io::{Errno, Result};
 
-use super::zeroing::{Keeper, SizedCall};
+use super::sizes::Zeroing;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn, StatfsOut, XattrSize, set};
-use crate::fuse::own_calls::LOCK_XATTR;
 
 /// Programs size their buffers by this. Larger saves calls on streams, but Python reads a whole buffer
 /// for each small record.
@@ -70,8 +69,7 @@ impl Adapter {
         node: u64,
         header: InHeader,
         request: SetattrIn,
-        keeper: &mut Option<Keeper>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<(Vec<u8>, Zeroing)> {
         let has = |bit| request.valid & bit != 0;
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
             (_, true) => Ok(Some(NewTime::Now)),
@@ -95,31 +93,16 @@ impl Adapter {
             if_owned_by: None,
         };
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
-        let attributes = if has(set::SIZE) {
-            self.client.while_truncating(InodeId(header.node), || {
-                let changes =
-                    if handle.is_some() { self.check_truncate(node, header, changes)? } else { changes };
-                let mut attributes = self.client.setattr(InodeId(header.node), handle, changes).errno()?;
-                // `getattr` may wait for a recall, and so for the write-backs that this truncate holds up.
-                let inode = attributes.inode;
-                self.growth.raise_aliases(inode, node, || self.client.published_attributes(inode));
-                *keeper = self.keep_last_page(&mut attributes, SizedCall::Truncate);
-                Ok(attributes)
-            })?
+        let lock = self.sizes.held_by(node, header)?;
+        let (attributes, keeper) = if has(set::SIZE) {
+            self.truncate(node, header, &lock, handle, changes)?
         } else {
-            let mut attributes = self.change_if_permitted(node, header, changes)?;
-            *keeper = self.keep_last_page(&mut attributes, SizedCall::OtherSetattr);
-            attributes
+            lock.measure()?;
+            (lock.keep_size(self.change_if_permitted(node, header, changes)?), None)
         };
         self.kept_pages.note_truncate(attributes.inode, attributes.size);
         self.nodes.replace_owners(node, &attributes);
-        let is_behind = self.files.may_be_shorter_than(node, attributes.size);
-        self.files.note_forced_update(node, header.unique, &attributes);
-        // As for `fallocate`, but a truncate could not wait for a drop. With settled pages the kernel knew the old size.
-        if is_behind && !self.client.has_settled_pages(attributes.inode) {
-            self.files.raise_before_answer(node, attributes.size);
-        }
-        Ok(attr_reply(attributes))
+        Ok((attr_reply(attributes), lock.zeroing(keeper)))
     }
 
     pub(super) fn statfs(&self, inode: InodeId) -> Result<Vec<u8>> {
@@ -168,11 +151,7 @@ impl Adapter {
         self.client.setxattr(InodeId(header.node), supported(name)?, value, mode).errno().map(encode)
     }
 
-    pub(super) fn removexattr(&self, node: u64, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
-        if name == LOCK_XATTR {
-            self.growth.inode_locks.lend(node);
-            return Err(Errno::NODATA);
-        }
+    pub(super) fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
         self.client.removexattr(inode, supported(name)?).errno().map(encode)
     }
 }
@@ -183,7 +162,7 @@ const FILE_CAPABILITIES: &[u8] = b"security.capability";
 /// The kernel checks no permission on a name outside its own namespaces, so those are too.
 fn supported(name: &[u8]) -> Result<&[u8]> {
     let known = [&b"user."[..], b"trusted.", b"security."].iter().any(|prefix| name.starts_with(prefix));
-    if known && name != FILE_CAPABILITIES && name != LOCK_XATTR { Ok(name) } else { Err(Errno::OPNOTSUPP) }
+    if known && name != FILE_CAPABILITIES { Ok(name) } else { Err(Errno::OPNOTSUPP) }
 }
 
 /// Returns the value if it fits. A capacity of zero asks for its length instead.

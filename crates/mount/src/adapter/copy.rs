@@ -31,7 +31,7 @@ impl Adapter {
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
-        self.growth.follow(InodeId(header.node), Handle(request.source));
+        self.sizes.follow(InodeId(header.node), Handle(request.source));
         let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
         while copied < wanted {
             let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
@@ -65,14 +65,10 @@ impl Adapter {
                 break;
             }
         }
-        // The kernel has cut the copy at the source's remembered size, where it would end the next one too.
-        if self.files.may_have_had_size(node, request.source_offset + copied) && target.0 != header.node {
-            self.growth.catch_up(InodeId(header.node));
-        }
         self.check_may_copy_into(target)?;
         if copied > 0 {
-            self.files.note_growth(request.target_node, request.target_offset + copied);
-            self.growth.raise_aliases(target, request.target_node, || self.client.getattr(target));
+            let end = request.target_offset + copied;
+            self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }

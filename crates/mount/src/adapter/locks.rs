@@ -47,11 +47,12 @@ impl Adapter {
         })
     }
 
-    pub(super) fn lock(&self, request: LockIn) -> Result<()> {
-        self.client.lock(Handle(request.handle), parse(request)?, false).errno()
+    pub(super) fn lock(&self, node: u64, request: LockIn) -> Result<()> {
+        self.client.lock(Handle(request.handle), parse(request)?, false).errno()?;
+        self.carry_size(node, request)
     }
 
-    pub(super) fn await_lock(&self, thread: u32, request: LockIn) -> Result<()> {
+    pub(super) fn await_lock(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
         let lock = parse(request)?;
         let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MAX_WAITERS;
         // The request for an open file's lock looks the same, and any process that has the file can release such a lock.
@@ -61,6 +62,16 @@ impl Adapter {
         };
         let outcome = self.client.lock_as(is_sole_thread, Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
-        outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })
+        outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })?;
+        self.carry_size(node, request)
+    }
+
+    /// An append takes its position from the kernel's size, so a lock carries the last holder's size to the next.
+    fn carry_size(&self, node: u64, request: LockIn) -> Result<()> {
+        if request.lock.kind != libc::F_WRLCK || !self.client.is_open_for_writing(self.nodes.inode(node)) {
+            return Ok(());
+        }
+        // The lock has been granted, so a signal must not end the call now.
+        catena_client::Interrupt::default().guard(|| self.sizes.make_exact(node))
     }
 }

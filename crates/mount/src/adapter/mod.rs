@@ -8,7 +8,6 @@ mod admission;
 mod allocate;
 mod attributes;
 mod copy;
-mod growth;
 mod immutable;
 mod locks;
 mod moves;
@@ -22,32 +21,30 @@ mod permissions;
 mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
-mod seeks;
 #[allow(dead_code, reason = "nothing settles yet")]
 mod settle;
+mod sizes;
 mod snapshots;
 mod truncate;
 mod write;
 mod write_backs;
-mod zeroing;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
+use catena_client::{Client, Handle, InodeId, Kind, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
-use self::growth::Growth;
 use self::moves::Mover;
 use self::own_files::OwnFiles;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
+use self::sizes::Sizes;
 use self::snapshots::Permits;
-use self::zeroing::{Keeper, SizedCall};
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
@@ -65,7 +62,6 @@ use crate::kernel::nodes::Nodes;
 use crate::kernel::read_buffers::DirectRead;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
-use crate::kernel::turns::Turns;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
 use crate::kernel::write_parts::WriteParts;
@@ -92,12 +88,6 @@ pub struct Adapter {
     inspections: Inspections,
     /// Bounds the threads that wait for the kernel's locks on directories.
     directory_waits: Inspections,
-    /// Bounds the threads that wait for the kernel to zero part of a page.
-    zeroing_waits: Inspections,
-    /// Bounds the threads that call `statx` on this mount's regular files.
-    own_stats: Inspections,
-    turns: Arc<Turns>,
-    settles: Arc<crate::fuse::settle::Settles>,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
@@ -108,7 +98,7 @@ pub struct Adapter {
     pub write_parts: WriteParts,
     lock_waiters: AtomicUsize,
     records: Records,
-    growth: Arc<Growth>,
+    pub sizes: Arc<Sizes>,
     device: Arc<Device>,
     pub mapped: Arc<MappedNodes>,
     leftovers: Arc<Leftovers>,
@@ -148,7 +138,7 @@ impl Adapter {
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
-            growth: Growth::start(client.clone(), files.clone())?,
+            sizes: Sizes::start(client.clone(), files.clone(), device.clone())?,
             mover: Arc::new(Mover::new(client.clone(), files.nodes())),
             device,
             mapped: Arc::new(MappedNodes::create()?),
@@ -165,10 +155,6 @@ impl Adapter {
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
-            zeroing_waits: Inspections::default(),
-            own_stats: Inspections::default(),
-            turns: Arc::default(),
-            settles: Arc::default(),
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             write_backs: WriteBacks::default(),
@@ -203,7 +189,7 @@ impl Adapter {
         if let Some(answer) = self.answer_for_own_file(&request) {
             return Ok(Some(Answer::Small(answer)));
         }
-        if let Some(answer) = self.settles.serve(request.header) {
+        if let Some(answer) = self.answer_own_call(request.header) {
             return answer.map(|answer| Some(Answer::Small(answer)));
         }
         let node = request.header.node;
@@ -211,24 +197,6 @@ impl Adapter {
         self.admit(node, &request)?;
         self.check_xattr_change(&request)?;
         call.forcing = self.begin_forced_reply(node, &request);
-        let turn = self.await_turn(node, &request)?;
-        if let Some(file) = forces_update_of(node, &request)? {
-            let (header, mut keeper) = (request.header, None);
-            let serve = || {
-                let answer = match header.opcode {
-                    opcode::SETATTR => self.setattr(node, header, request.arguments.take()?, &mut keeper),
-                    _ => self.answer_small(node, request),
-                };
-                answer.map(|answer| reply_early(&answer))
-            };
-            let outcome = self.files.resize(file, || self.files.force_update(file, header, serve));
-            drop(turn);
-            self.keep_until_zeroed(node, header, keeper);
-            if self.files.take_overtaken_update(file) {
-                self.growth.catch_up(self.nodes.inode(file));
-            }
-            return outcome.map(|()| None);
-        }
         let (header, arguments) = (request.header, &mut request.arguments);
         let inode = InodeId(header.node);
         if matches!(header.opcode, opcode::FSYNC | opcode::FLUSH | opcode::RELEASE) {
@@ -251,30 +219,28 @@ impl Adapter {
         Ok(Some(match header.opcode {
             opcode::READ => self.answer_read(node, header, arguments.take()?, call, memory)?,
             opcode::WRITE => {
-                let reply = |written: WriteOut| reply_early(written.as_bytes());
-                let transfer = arguments.take()?;
-                let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
-                let serve = || {
-                    let unsent = self.files.keep_pages_fresh(inode, node, &transfer, write)?;
-                    if unsent.is_some() && !is_write_back(&transfer) {
-                        self.growth.raise_aliases(inode, node, || self.client.getattr(inode));
-                    }
-                    unsent.into_iter().for_each(reply);
-                    Ok(None)
-                };
-                let note_failure = |_: &Errno| self.files.note_failed_write(node, transfer.size.into());
-                return self.files.resize(node, serve).inspect_err(note_failure);
+                let transfer: TransferIn = arguments.take()?;
+                let reply = || reply_early(WriteOut { size: transfer.size, _pad: 0 }.as_bytes());
+                let bytes = arguments.bytes(transfer.size as usize)?;
+                return self.write(node, header, transfer, bytes, zero_copy, &reply).map(|()| None);
             }
             opcode::COPY_FILE_RANGE => {
-                let copy: CopyFileRangeIn = arguments.take()?;
-                let serve = || {
-                    self.copy(node, header, copy, call, memory).map(|copied| reply_early(copied.as_bytes()))
-                };
-                return self.files.resize(copy.target_node, serve).map(|()| None);
+                Answer::Small(encode(self.copy(node, header, arguments.take()?, call, memory)?))
             }
             opcode::FALLOCATE => {
-                let serve = || self.fallocate(node, header, arguments.take()?).inspect(|_| reply_early(&[]));
-                self.keep_until_zeroed(node, header, self.files.resize(node, serve)?.map(Keeper::from));
+                let _zeroing = self.fallocate(node, header, arguments.take()?)?;
+                reply_early(&[]);
+                return Ok(None);
+            }
+            opcode::LINK => {
+                let linked = arguments.take()?;
+                let lock = self.sizes.held_by(linked, header)?;
+                reply_early(&self.link(header, node, linked, &lock, arguments.name()?)?);
+                return Ok(None);
+            }
+            opcode::SETATTR => {
+                let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
+                reply_early(&answer);
                 return Ok(None);
             }
             opcode::FSYNC => {
@@ -285,19 +251,8 @@ impl Adapter {
                     outcome => Answer::Small(encode(outcome?)),
                 }
             }
-            opcode::LOOKUP | opcode::GETATTR => {
-                let mut keeper = None;
-                let answer = match header.opcode {
-                    opcode::LOOKUP => self.lookup(header, node, arguments.name()?, &mut keeper)?,
-                    _ => self.getattr(node, header, arguments.take()?, &mut keeper)?,
-                };
-                if keeper.is_some() {
-                    reply_early(&answer);
-                    self.keep_until_zeroed(node, header, keeper);
-                    return Ok(None);
-                }
-                Answer::Small(answer)
-            }
+            opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
+            opcode::GETATTR => Answer::Small(self.getattr(node, header, arguments.take()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
@@ -340,23 +295,12 @@ impl Adapter {
         self.leftovers.release_handles(inode);
     }
 
-    fn getattr(
-        &self,
-        node: u64,
-        header: InHeader,
-        flags: u32,
-        keeper: &mut Option<Keeper>,
-    ) -> Result<Vec<u8>> {
+    fn getattr(&self, node: u64, header: InHeader, flags: u32) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
-        let mut found = self.fetch_attributes(node, header, keeper)?;
-        if flags & GETATTR_FH != 0 && self.remembers_more_than(node, &found) {
-            // The mount's own request needs a keeper too, and could wait for a recall that this one holds up.
-            *keeper = None;
-            self.apply_smaller_size(node, header);
-            found = self.fetch_attributes(node, header, keeper)?;
-        }
+        let found =
+            if flags & GETATTR_FH == 0 { self.sizes.stat(node)? } else { self.sizes.seek(node, header)? };
         let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
         // A request that names a handle is for the size alone.
         if flags & GETATTR_FH == 0 {
@@ -368,29 +312,12 @@ impl Adapter {
             self.lookup_runs.begin(header.pid);
         }
         self.last_directories.note_getattr(header.pid, node, &found, parent);
+        self.sizes.void_unless_same(node, found.size);
         Ok(if client.is_immutable(inode) {
             immutable::attr_reply(found)
         } else {
             attributes::attr_reply(found)
         })
-    }
-
-    fn fetch_attributes(
-        &self,
-        node: u64,
-        header: InHeader,
-        keeper: &mut Option<Keeper>,
-    ) -> Result<Attributes> {
-        let inode = InodeId(header.node);
-        let fetch = || {
-            let mut found = self.client.getattr(inode).errno()?;
-            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
-            Ok(found)
-        };
-        let found = self.files.getattr(node, header.pid, fetch)?;
-        // On seeing a smaller size the kernel zeroes part of a page, which a write-back would take for stores.
-        self.client.await_current_pages(inode).errno()?;
-        Ok(found)
     }
 
     /// For requests whose answer is always a few bytes.
@@ -400,7 +327,6 @@ impl Adapter {
             opcode::MKNOD => self.mknod(header, node, arguments.take()?, arguments.name()?),
             opcode::SYMLINK => self.symlink(header, node, arguments.name()?, arguments.name()?),
             opcode::READLINK => client.readlink(inode).errno(),
-            opcode::LINK => self.link(header, node, arguments.take()?, arguments.name()?),
             opcode::UNLINK => self.remove(header, node, arguments.name()?, false).map(encode),
             opcode::RMDIR => self.remove(header, node, arguments.name()?, true).map(encode),
             opcode::OPENDIR => self.opendir(inode),
@@ -412,7 +338,7 @@ impl Adapter {
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
             opcode::SETXATTR => self.setxattr(header, arguments),
-            opcode::REMOVEXATTR => self.removexattr(node, inode, arguments.name()?),
+            opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
             opcode::CREATE => self
                 .create(header, node, arguments.take()?, arguments.name()?)
@@ -427,23 +353,13 @@ impl Adapter {
             opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
-            opcode::SETLK => self.lock(arguments.take()?).map(encode),
-            opcode::SETLKW => self.await_lock(header.pid, arguments.take()?).map(encode),
+            opcode::SETLK => self.lock(node, arguments.take()?).map(encode),
+            opcode::SETLKW => self.await_lock(node, header.pid, arguments.take()?).map(encode),
             opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),
         }
     }
-}
-
-/// The node, if any, whose size the kernel will take from this request's reply, whatever has happened meanwhile.
-fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
-    let mut arguments = request.arguments.clone();
-    Ok(match request.header.opcode {
-        opcode::SETATTR => Some(node),
-        opcode::LINK => Some(arguments.take()?),
-        _ => None,
-    })
 }
 
 pub fn is_write_back(write: &TransferIn) -> bool {

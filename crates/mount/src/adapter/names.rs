@@ -1,15 +1,12 @@
 //! Directories and their entries.
 
-use std::time::Instant;
-
 use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
-use super::growth::follows;
 use super::open::opened;
-use super::zeroing::{Keeper, SizedCall};
+use super::sizes::{InodeLock, follows};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -41,13 +38,7 @@ impl Adapter {
         })
     }
 
-    pub(super) fn lookup(
-        &self,
-        header: InHeader,
-        parent: u64,
-        name: &[u8],
-        keeper: &mut Option<Keeper>,
-    ) -> Result<Vec<u8>> {
+    pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
             return Ok(reply);
@@ -57,9 +48,8 @@ impl Adapter {
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
-            let mut found = found?;
+            let found = found?;
             self.note_symlink(header.pid, &found);
-            *keeper = self.keep_last_page(&mut found, SizedCall::Stat);
             Ok(found)
         });
         match reply {
@@ -106,10 +96,18 @@ impl Adapter {
         })
     }
 
-    pub(super) fn link(&self, header: InHeader, parent: u64, node: u64, name: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn link(
+        &self,
+        header: InHeader,
+        parent: u64,
+        node: u64,
+        lock: &InodeLock,
+        name: &[u8],
+    ) -> Result<Vec<u8>> {
+        lock.measure()?;
         self.write_back_stores(self.nodes.inode(node));
         self.entry(header, parent, name, |dentry| {
-            self.client.link(self.nodes.inode(node), dentry.parent, name)
+            self.client.link(self.nodes.inode(node), dentry.parent, name).map(|found| lock.keep_size(found))
         })
     }
 
@@ -133,20 +131,12 @@ impl Adapter {
         name: &[u8],
         find: impl FnOnce(&Dentry) -> catena_client::Result<Attributes>,
     ) -> Result<Vec<u8>> {
-        let (dentry, fetched_after) = (self.nodes.dentry(parent, name), Instant::now());
+        let dentry = self.nodes.dentry(parent, name);
         let found = find(&dentry).errno()?;
-        // As for `GETATTR`.
-        self.client.await_current_pages(found.inode).errno()?;
-        Ok(self.reply_with_entry(header, &dentry, found, fetched_after))
+        Ok(self.reply_with_entry(header, &dentry, found))
     }
 
-    fn reply_with_entry(
-        &self,
-        header: InHeader,
-        dentry: &Dentry,
-        attributes: Attributes,
-        fetched_after: Instant,
-    ) -> Vec<u8> {
+    fn reply_with_entry(&self, header: InHeader, dentry: &Dentry, mut attributes: Attributes) -> Vec<u8> {
         let Attributes { inode, kind, .. } = attributes;
         if self.client.is_immutable(inode) {
             return self.view_entry_reply(dentry.parent, attributes);
@@ -162,7 +152,12 @@ impl Adapter {
             _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
                 self.nodes.stand_in()
             }
-            Kind::File => self.files.select_node(&attributes, fetched_after, dentry),
+            Kind::File => {
+                if attributes.links > 1 && thread.is_some() {
+                    self.sizes.avoid_voiding(inode);
+                }
+                self.files.select_node(&mut attributes, dentry)
+            }
             _ => self.nodes.select_node(&attributes, dentry),
         };
         match header.opcode {
@@ -184,7 +179,6 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let fetched_after = Instant::now();
         let (mut attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
@@ -206,7 +200,7 @@ impl Adapter {
         {
             attributes.size = size;
         }
-        Ok([self.reply_with_entry(header, &dentry, attributes, fetched_after), encode(open)].concat())
+        Ok([self.reply_with_entry(header, &dentry, attributes), encode(open)].concat())
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {

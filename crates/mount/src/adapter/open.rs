@@ -3,7 +3,7 @@
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
-use super::growth::follows;
+use super::sizes::follows;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
 use crate::kernel::kept_pages::Check;
@@ -23,13 +23,10 @@ impl Adapter {
     /// Serves `OPEN`, which the kernel sends for an existing file after a lookup and a permission check.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
-        if OpenOptions::from_flags(request.flags).write && !self.client.is_open_for_writing(inode) {
-            self.growth.repeat_doubtful_raise(inode, node);
-        }
-        self.files.prune_sizes(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
+        self.sizes.admit_open(node).inspect_err(|_| drop(self.client.release(Handle(open.handle))))?;
         if follows(request.flags) {
-            self.growth.follow(inode, Handle(open.handle));
+            self.sizes.follow(inode, Handle(open.handle));
         }
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
@@ -47,7 +44,6 @@ impl Adapter {
                 .errno()
                 .inspect_err(|_| drop(self.client.release(handle)))?;
         }
-        self.files.await_strangers(inode);
         let mut open = opened(handle);
         if self.client.is_immutable(inode) {
             open.open_flags =

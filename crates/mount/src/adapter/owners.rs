@@ -93,7 +93,10 @@ impl Adapter {
             && SetIdRule::Write.apply(present.kind, present.permissions).is_none()
             && !self.may_write(node, header);
         // In this order, so that an `open` at this moment either is seen, or waits.
-        if is_by_stranger && self.files.note_stranger(node) && self.client.is_open(InodeId(header.node)) {
+        if is_by_stranger
+            && self.files.change(node, |file| file.must_precede_open = true).is_some()
+            && self.client.is_open(InodeId(header.node))
+        {
             return Err(Errno::PERM);
         }
         Ok(())

@@ -108,15 +108,15 @@ impl Adapter {
     fn correct_access(&self, node: u64) -> Result<Option<Access>> {
         let fetch = || self.client.getattr(self.nodes.inode(node)).errno();
         if self.nodes.access(node, |kernel| kernel.forcing_thread()) == Some(None) {
-            let settle = self.settles.begin(node, Means::Stat)?;
+            let settle = self.sizes.settles.begin(node, Means::Stat)?;
             if settle.await_request(MAX_CORRECTION_TIME)? {
                 let mut found = fetch()?;
                 if found.kind == Kind::File {
-                    let Some(status) = remembered_status(node) else { return Ok(None) };
-                    found.size = status.stx_size;
+                    found.size = remembered_status(node)?.stx_size;
                 }
                 settle.apply(attr_reply(found))?;
                 let kept = remembered_status(node)
+                    .ok()
                     .map(|it| Access::new(Owners { uid: it.stx_uid, gid: it.stx_gid }, it.stx_mode));
                 if kept == Some(Access::of(&found)) {
                     return Ok(kept);

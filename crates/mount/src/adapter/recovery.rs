@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Nodes, their dentries and renamers; retried opens | Exact | Exact |
 //! | Lookup counts and handles | Too many, by the requests that were in flight: see [`Leftovers`] | Exact |
-//! | A file's sizes and access | What they were before or after each unanswered call | Exact |
+//! | A file's remembered size | An upper bound, until the kernel is asked | The same |
 //! | Pages | Dropped, as their leases are gone | Dropped |
 //! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |
 //! | Kept pages | Lost | Checked, and then lost |
@@ -48,18 +48,17 @@ impl Adapter {
     /// Call when requests stop being received for a handover, and when it is called off.
     pub fn set_quiescing(&self, is_quiescing: bool) {
         self.own_files.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
-        self.growth.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
+        self.sizes.is_quiescing.store(is_quiescing, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Waits until no remembered size is being raised. None is raised then, until the guard is dropped.
     pub fn stop_raises(&self, deadline: Instant) -> Option<RwLockWriteGuard<'_, ()>> {
-        self.growth.raising.try_write_until(deadline)
+        self.sizes.changing.try_write_until(deadline)
     }
 
     /// Saves the state that a crash would lose. No request may be in progress, and no [raise](Self::stop_raises).
     pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
         self.records.check_complete()?;
-        self.files.hand_over();
         let mut records = self.baselines.hand_over()?;
         records.extend(self.approvals.hand_over(&self.records)?);
         records.extend(self.windows.hand_over()?);

@@ -3,30 +3,37 @@
 use std::time::Duration;
 
 use catena_client::{Attributes, Kind};
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 
-use super::Adapter;
-use super::attributes::attr_reply;
-use crate::fuse::settle::Means;
+use super::{Adapter, encode};
+use crate::fuse::abi::{Attr, AttrOut, InHeader, opcode};
+use crate::fuse::own_calls::is_opening;
+use crate::kernel::nodes::ROOT_NODE;
 
 impl Adapter {
-    /// Gives the kernel the mode and the owners that `fetch` returns, which runs under the inode lock. Returns `None` if that
-    /// lock was not free within `limit`.
+    /// `None` unless the request comes from one of the mount's own calls. Those must not wait for the cluster.
+    pub(super) fn answer_own_call(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
+        if (request.opcode, request.node) == (opcode::GETATTR, ROOT_NODE) && is_opening(request.pid) {
+            // The kernel now uses nothing of the reply but its kind, and root needs no permission.
+            self.device.drop_attributes(ROOT_NODE);
+            let attr = Attr { mode: Kind::Directory.mode_bits(), ..Attr::default() };
+            return Some(Ok(encode(AttrOut { attr, ..AttrOut::default() })));
+        }
+        self.sizes.settles.serve(request)
+    }
+
+    /// Gives the kernel the mode, the owners and the count of links that `fetch` returns, which runs under the inode lock.
+    /// Returns `None` if that lock was not free within `limit`.
     pub(super) fn settle(
         &self,
         node: u64,
         limit: Duration,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Option<Attributes>> {
-        let settle = self.settles.begin(node, Means::Chown)?;
-        if !settle.await_request(limit)? {
-            return Ok(None);
-        }
+        let Some(lock) = self.sizes.try_lock(node, limit)? else { return Ok(None) };
+        lock.measure()?;
         let found = fetch()?;
-        let size = match found.kind {
-            Kind::File => self.growth.remembered_size(found.inode, node).ok_or(Errno::IO)?,
-            _ => found.size,
-        };
-        settle.apply(attr_reply(Attributes { size, ..found })).map(|()| Some(found))
+        let kept = lock.keep_size(found);
+        lock.apply(kept).map(|()| Some(found))
     }
 }

@@ -4,6 +4,7 @@
 //! asynchronous writes. And any caller can make its `maps`, `mem` and `fdinfo` wait for ever. So these files are read
 //! through [`Inspections`](super::Inspections), but for the `syscall` of a thread that waits for the request.
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -11,8 +12,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use catena_client::Owners;
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
 use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
@@ -22,11 +21,11 @@ use super::thread_state::{ProcessorUse, ThreadState};
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
 /// running thread's count can lag by a tick of 10 ms.
 const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
-/// The file's pages have just been dropped, so the kernel has few to remove.
-const MAX_RUN_TIME_TO_ZERO: Duration = Duration::from_millis(2);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// No call of a 64-bit process has this number.
+const PWRITEV2_OF_32_BITS: libc::c_long = if cfg!(target_arch = "x86_64") { 379 } else { 393 };
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
@@ -76,25 +75,18 @@ fn numbers(text: &str) -> impl Iterator<Item = u32> {
 /// Whether the thread is, or may be, one of the kernel's io_uring workers. They make no system calls, so their
 /// `syscall` file means nothing.
 pub fn is_io_uring_worker(thread: u32) -> bool {
-    let stat = read(thread, "stat").unwrap_or_default();
-    // The flags follow the thread's name, which may hold anything.
-    let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6)?.parse().ok());
-    flags.is_none_or(|flags: u32| flags & libc::PF_IO_WORKER as u32 != 0)
+    const FLAGS: usize = 6;
+    stat_field(thread, FLAGS).is_none_or(|flags| flags & libc::PF_IO_WORKER as u64 != 0)
 }
 
-/// The kernel gives the number 0 to every thread outside the mount's PID namespace.
-pub fn is_in_other_namespace(thread: u32) -> bool {
-    thread == 0
+/// Counts from the field after the thread's name, which may hold anything.
+fn stat_field(thread: u32, index: usize) -> Option<u64> {
+    read(thread, "stat").ok()?.rsplit_once(')')?.1.split_whitespace().nth(index)?.parse().ok()
 }
 
 /// Whether the thread belongs to this process.
 pub fn is_own_thread(thread: u32) -> bool {
     std::fs::exists(format!("/proc/self/task/{thread}")).unwrap_or(false)
-}
-
-/// Whether the thread has exited.
-pub fn is_gone(thread: u32) -> bool {
-    Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
 }
 
 /// Whether the thread may be waiting for the answer to a request. Only the function in which it sleeps shows that.
@@ -111,6 +103,12 @@ pub fn may_await_answer(thread: u32) -> bool {
         }
     }
     true
+}
+
+/// False also if the kernel does not show that.
+pub fn waits_in_synchronous_request(thread: u32) -> bool {
+    read(thread, "wchan")
+        .is_ok_and(|it| it.contains("request_wait_answer") || it.contains("fuse_simple_request"))
 }
 
 /// Whether the kernel keeps the thread in an asynchronous write to a FUSE file, as it does if the write extends the file.
@@ -135,25 +133,44 @@ pub fn await_progress(thread: u32) {
     }
 }
 
-/// As [`await_progress`], for an answer that has the thread zero part of a page, for which it may have to wait.
-pub fn await_zeroing(thread: u32, may_wait: impl Fn() -> bool) {
-    let Some(first) = run_time(thread) else { return };
-    // `mmap` gets no such answer. It often follows a `stat`, and waits for pages too.
-    let may_zero = |call: &str| !call.starts_with('-') && !call.starts_with(&format!("{} ", libc::SYS_mmap));
-    let awaits_page = || {
-        // The function is "0" if the thread has just woken, and the call is -1 in a page fault.
-        read(thread, "wchan").is_ok_and(|it| it == "0" || it.contains("folio") || it.contains("page"))
-            && read(thread, "syscall").is_ok_and(|call| may_zero(&call))
-    };
-    let is_at_work = || match ThreadState::of(&directory(thread)) {
-        ThreadState::Runnable => true,
-        ThreadState::Blocked => awaits_page() && may_wait(),
-        ThreadState::Asleep => false,
-    };
-    let mut pause = MIN_POLL_INTERVAL;
-    while is_at_work() && run_time(thread).is_some_and(|time| time <= first + MAX_RUN_TIME_TO_ZERO) {
-        std::thread::sleep(pause);
-        pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
+/// A thread's truncate, punch or other change of attributes, which has been answered.
+pub struct AnsweredCall {
+    thread: u32,
+    /// How long the thread had run its own code when it was first seen running.
+    user_ticks: OnceCell<Option<u64>>,
+}
+
+impl AnsweredCall {
+    pub fn of(thread: u32) -> Self {
+        Self { thread, user_ticks: OnceCell::new() }
+    }
+
+    /// True only if the thread is seen to have left that call, whose remaining waits are all for pages.
+    pub fn has_returned(&self) -> bool {
+        const USER_TIME: usize = 11;
+        let thread = self.thread;
+        match ThreadState::of(&directory(thread)) {
+            ThreadState::Asleep => true,
+            ThreadState::Runnable => {
+                let ticks = stat_field(thread, USER_TIME);
+                ticks.zip(*self.user_ticks.get_or_init(|| ticks)).is_some_and(|(now, first)| now > first + 1)
+            }
+            ThreadState::Blocked => {
+                // The function is "0" if the thread has just woken, and the call is -1 in a page fault.
+                let may_await_page = |it: String| {
+                    it == "0" || ["folio", "page", "mapping"].iter().any(|word| it.contains(word))
+                };
+                let is_other_call = |line: String| {
+                    line.starts_with('-')
+                        || matches!(
+                            parse_call(&line),
+                            Some(SystemCall::Write(_) | SystemCall::Read { .. } | SystemCall::Splice)
+                        )
+                };
+                !read(thread, "wchan").map_or(true, may_await_page)
+                    || (read(thread, "syscall").is_ok_and(is_other_call) && !is_io_uring_worker(thread))
+            }
+        }
     }
 }
 
@@ -282,9 +299,8 @@ fn parse_call(line: &str) -> Option<SystemCall> {
             write(descriptor, Source::Vector { address, count }, offset, flags)
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
-        // The `pwritev2` of a 32-bit process, which no other call has the number of. Only its flags are read.
-        #[cfg(target_arch = "x86_64")]
-        (379, &[_, _, _, _, _, flags, ..]) if flags as i32 & libc::RWF_NOAPPEND != 0 => {
+        // Only its flags are read.
+        (PWRITEV2_OF_32_BITS, &[_, _, _, _, _, flags, ..]) => {
             let source = Source::Buffer { address: 0, length: 0 };
             SystemCall::Write(CallerWrite { descriptor: None, offset: None, flags: flags as i32, source })
         }

@@ -14,7 +14,6 @@ use zerocopy::IntoBytes;
 
 use super::abi::capability::*;
 use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode};
-use super::drops::Drops;
 use super::slots::Slot;
 use super::{Request, reply_memory};
 
@@ -66,7 +65,6 @@ fn wanted_capabilities() -> u64 {
 pub struct Device {
     descriptor: OwnedFd,
     negotiated: Negotiated,
-    drops: Drops,
     /// The notifications in progress that can wait in the kernel for a request.
     notifying: AtomicU64,
 }
@@ -135,7 +133,7 @@ impl Device {
 
     /// A device that another process has negotiated.
     pub fn inherit(descriptor: OwnedFd, negotiated: Negotiated) -> Self {
-        Self { descriptor, negotiated, drops: Drops::default(), notifying: AtomicU64::new(0) }
+        Self { descriptor, negotiated, notifying: AtomicU64::new(0) }
     }
 
     pub(super) fn allows_shared_mappings(&self) -> bool {
@@ -240,8 +238,7 @@ impl Device {
 
     fn invalidate(&self, message: InvalInodeOut) {
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
-        let send = || _ = self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes());
-        self.drops.run(message.node, || self.notify(send));
+        let _ = self.notify(|| self.send(0, abi::NOTIFY_INVAL_INODE, message.as_bytes()));
     }
 
     fn notify<T>(&self, send: impl FnOnce() -> T) -> T {
@@ -251,28 +248,17 @@ impl Device {
         outcome
     }
 
-    /// Whether a thread of this process may be waiting in the kernel for a request to be served.
-    pub fn may_await_request(&self) -> bool {
-        self.notifying.load(SeqCst) > 0
-    }
-
-    /// For a reply that has the same effect on the replies in flight.
-    pub fn count_as_drop(&self, node: u64) {
-        self.drops.run(node, || ());
-    }
-
-    /// Returns a test of whether the node's pages or attributes may have been dropped since now, or are being dropped.
-    pub fn watch_drops(&self, node: u64) -> impl Fn() -> bool {
-        let watch = self.drops.watch(node);
-        move || watch.has_dropped()
+    /// How many threads of this process may be waiting in the kernel for a request to be served.
+    pub fn notifications(&self) -> u64 {
+        self.notifying.load(SeqCst)
     }
 
     /// Makes the kernel's cached size of a file at least `size`. Only `FUSE_NOTIFY_STORE` does so whatever else is in
     /// progress. It offers the file's last byte for the page cache, and the kernel applies the size before it copies
     /// the byte. The byte is given a null address, so the copy fails and no page changes. Like `drop_pages`, this may
-    /// wait for a locked page.
-    pub fn raise_size(&self, node: u64, size: u64) {
-        let Some(offset) = size.checked_sub(1) else { return };
+    /// wait for a locked page. Fails with `ENOENT` if the kernel does not have the node.
+    pub fn raise_size(&self, node: u64, size: u64) -> Result<()> {
+        let Some(offset) = size.checked_sub(1) else { return Ok(()) };
         let length = (size_of::<OutHeader>() + size_of::<StoreOut>() + 1) as u32;
         let header = OutHeader { length, error: abi::NOTIFY_STORE, unique: 0 };
         let message = [header.as_bytes(), StoreOut { node, offset, size: 1, _pad: 0 }.as_bytes()].concat();
@@ -280,6 +266,10 @@ impl Device {
             .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
         // SAFETY: the kernel only reads through these pointers, and answers the null one with EFAULT.
         self.notify(|| unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) });
+        match Errno::from_io_error(&std::io::Error::last_os_error()) {
+            Some(Errno::FAULT) => Ok(()),
+            errno => Err(errno.unwrap_or(Errno::IO)),
+        }
     }
 
     /// Has the kernel send cached bytes in a request with the number `unique`. This waits for no page.

@@ -55,15 +55,6 @@ impl Inspections {
         self.run(InHeader { uid: user, ..InHeader::default() }, work)
     }
 
-    /// Starts `work` if the limits allow, and does not wait for it.
-    pub fn start_for(&self, user: u32, work: impl FnOnce() + Send + 'static) {
-        if let Some(unfinished) = self.begin(user) {
-            let _ = std::thread::Builder::new()
-                .name("may-block".into())
-                .spawn(move || (work(), drop(unfinished)));
-        }
-    }
-
     /// Inspects the caller of a request. Returns `None` if `inspect` does, if it is given up, or if it may not start.
     pub fn run<T: Send + 'static>(
         &self,

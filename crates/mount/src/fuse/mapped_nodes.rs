@@ -191,24 +191,29 @@ impl Job {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::time::Instant;
 
     use super::*;
+    use crate::fuse::abi::{InvalInodeOut, OutHeader};
 
-    /// Lists the nodes from 1 to `count`, and returns for each a test of whether its drop has begun.
-    fn list(device: &Device, count: u64) -> (MappedNodes, Vec<impl Fn() -> bool>) {
+    /// Lists the nodes from 1 to `count`.
+    fn list(count: u64) -> MappedNodes {
         let nodes = MappedNodes::create().unwrap();
         (1..=count).for_each(|node| nodes.add(node, 1));
-        (nodes, Vec::from_iter((1..=count).map(|node| device.watch_drops(node))))
+        nodes
     }
 
     #[test]
     fn only_the_nodes_that_may_have_pages_are_dropped() {
-        let device = Arc::new(Device::null().unwrap());
-        let (nodes, have_begun) = list(&device, 3);
-        nodes.drop_pages(&device, |node| node != 2);
-        assert_eq!(Vec::from_iter(have_begun.iter().map(|has_begun| has_begun())), [true, false, true]);
+        let (mut reader, writer) = io::pipe().unwrap();
+        list(3).drop_pages(&Arc::new(Device::inherit(writer.into(), Default::default())), |node| node != 2);
+        let mut sent = Vec::new();
+        reader.read_to_end(&mut sent).unwrap();
+        let messages = sent.chunks(size_of::<OutHeader>() + size_of::<InvalInodeOut>());
+        let mut dropped = Vec::from_iter(messages.map(|message| message[size_of::<OutHeader>()]));
+        dropped.sort_unstable();
+        assert_eq!(dropped, [1, 3]);
     }
 
     /// A full pipe holds up every drop. It takes at least a second to give up on a drop that sleeps there, so no machine
@@ -218,8 +223,7 @@ mod tests {
         let (reader, mut writer) = io::pipe().unwrap();
         writer.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
         let device = Arc::new(Device::inherit(writer.into(), Default::default()));
-        let (nodes, have_begun) = list(&device, 32);
-        let count = || have_begun.iter().filter(|has_begun| has_begun()).count();
+        let (nodes, count) = (list(32), || device.notifications());
         let deadline = Instant::now() + Duration::from_secs(30);
         let begun = std::thread::scope(|scope| {
             scope.spawn(|| nodes.drop_pages(&device, |_| true));

@@ -13,15 +13,16 @@
 //! `lseek` asks for the size while it holds the lock itself. There a thread calls `statx`, whose answer the kernel may
 //! ignore.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
 use rustix::io::{Errno, Result};
 
+use super::ThreadState;
 use super::abi::{InHeader, opcode};
-use super::own_calls::open_node;
+use super::own_calls::{open_node, this_thread};
 
 /// The system call with which a settle is made.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,6 +38,8 @@ pub struct Settles(Mutex<Vec<Arc<OwnCall>>>);
 struct OwnCall {
     node: u64,
     means: Means,
+    /// Set once the node is open.
+    thread: OnceLock<u32>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -49,8 +52,7 @@ struct State {
 
 #[derive(PartialEq)]
 enum Stage {
-    Opening,
-    Calling { thread: u32 },
+    OnItsWay,
     Arrived,
     Answered(Vec<u8>),
     Returned(Result<()>),
@@ -59,24 +61,18 @@ enum Stage {
 /// One settle. Dropping it lets the lock go, and changes nothing.
 pub struct Settle(Arc<OwnCall>);
 
-impl Stage {
-    fn is_on_its_way(&self) -> bool {
-        matches!(self, Self::Opening | Self::Calling { .. })
-    }
-}
-
 impl Settles {
     /// Waits for nothing. A thread cannot be called back from its wait for the lock, so one that was given up is used again.
     pub fn begin(self: &Arc<Self>, node: u64, means: Means) -> Result<Settle> {
         let mut calls = self.0.lock();
         for call in calls.iter().filter(|call| (call.node, call.means) == (node, means)) {
             let mut state = call.state.lock();
-            if state.stage.is_on_its_way() && !std::mem::replace(&mut state.is_wanted, true) {
+            if state.stage == Stage::OnItsWay && !std::mem::replace(&mut state.is_wanted, true) {
                 return Ok(Settle(call.clone()));
             }
         }
-        let state = Mutex::new(State { stage: Stage::Opening, is_wanted: true });
-        let call = Arc::new(OwnCall { node, means, state, changed: Condvar::new() });
+        let state = Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true });
+        let call = Arc::new(OwnCall { node, means, thread: OnceLock::new(), state, changed: Condvar::new() });
         let (settles, own) = (self.clone(), call.clone());
         let run = move || {
             own.advance(Stage::Returned(own.make()));
@@ -87,6 +83,20 @@ impl Settles {
         Ok(Settle(call))
     }
 
+    /// Whether a settle of the node sleeps in its system call, and so has found the inode lock taken, or waits for a page.
+    pub fn is_blocked(&self, node: u64) -> bool {
+        let threads = Vec::from_iter(
+            self.0
+                .lock()
+                .iter()
+                .filter(|call| call.node == node)
+                .filter_map(|call| call.thread.get().copied()),
+        );
+        threads.into_iter().any(|thread| {
+            ThreadState::of(format!("/proc/self/task/{thread}").as_ref()) == ThreadState::Blocked
+        })
+    }
+
     /// `None` unless this is a settle's request. Otherwise waits for its answer.
     pub fn serve(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
         let means = match request.opcode {
@@ -95,8 +105,7 @@ impl Settles {
             _ => return None,
         };
         let is_caller = |call: &&Arc<OwnCall>| {
-            (call.node, call.means) == (request.node, means)
-                && call.state.lock().stage == Stage::Calling { thread: request.pid }
+            (call.node, call.means) == (request.node, means) && call.thread.get() == Some(&request.pid)
         };
         let call = self.0.lock().iter().find(is_caller)?.clone();
         call.advance(Stage::Arrived);
@@ -109,7 +118,7 @@ impl Settles {
 impl OwnCall {
     fn make(&self) -> Result<()> {
         let file = open_node(self.node)?;
-        self.advance(Stage::Calling { thread: rustix::thread::gettid().as_raw_pid() as u32 });
+        self.thread.get_or_init(this_thread);
         match self.means {
             Means::Chown => chownat(file, "", None, None, AtFlags::EMPTY_PATH),
             Means::Stat => {
@@ -129,7 +138,7 @@ impl Settle {
     /// `ESTALE` if the kernel does not have the node.
     pub fn await_request(&self, limit: Duration) -> Result<bool> {
         let mut state = self.0.state.lock();
-        self.0.changed.wait_while_for(&mut state, |state| state.stage.is_on_its_way(), limit);
+        self.0.changed.wait_while_for(&mut state, |state| state.stage == Stage::OnItsWay, limit);
         match state.stage {
             Stage::Returned(outcome) => outcome.and(Err(Errno::IO)),
             ref stage => Ok(*stage == Stage::Arrived),

@@ -18,10 +18,11 @@ pub(crate) mod records;
 pub(crate) mod refusals;
 mod renamers;
 pub(crate) mod retries;
+#[cfg(test)]
+mod size_model;
 pub(crate) mod sizes;
 #[cfg(test)]
 mod tests;
-pub(crate) mod turns;
 pub(crate) mod windows;
 pub(crate) mod write_backs;
 pub(crate) mod write_kind;

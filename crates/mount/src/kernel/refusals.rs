@@ -1,18 +1,40 @@
-//! The writes that were refused because they may have been appends, so that each can be recognised when it comes again.
+//! Decides whether a write is an append, goes to its offset, or is refused.
 //!
-//! After a refusal the kernel's size is changed. A plain write then comes again at the same offset, and an append at the
-//! new size. That is the file's true size, unless the file is too short for that: the kernel's size can only be raised,
-//! so it is then given an *invented size*, which the file has never had.
+//! A refusal changes the kernel's size. A plain write then comes again at the same offset, and an append at the new size.
+//! That is the file's true size, or if the file is too short for a raise, an *invented size*, which it has never had.
 //!
 //! A successor process starts with no refusals, which costs a writer one more.
-
-use std::collections::VecDeque;
-use std::sync::Arc;
 
 use catena_client::WriteKind;
 
 /// Several times the asynchronous writes that the kernel sends at once.
 const MAX_REFUSALS: usize = 1024;
+
+/// How a write's offset relates to the [remembered size](super::sizes).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    AtSize,
+    AtPassedSize,
+    Elsewhere,
+}
+
+/// What a write has in common with a refused one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repetition {
+    None,
+    AtSameOffset,
+    AtInventedSize,
+}
+
+/// `seen` is what the caller's system call shows. [`WriteKind::Unknown`] is refused, unless the file ends at its offset.
+pub fn decide(place: Place, seen: WriteKind, repetition: Repetition) -> WriteKind {
+    match (place, seen, repetition) {
+        (Place::Elsewhere, _, _) => WriteKind::Offset,
+        (Place::AtPassedSize, WriteKind::Unknown, Repetition::AtSameOffset) => WriteKind::Offset,
+        (_, WriteKind::Unknown, Repetition::AtInventedSize) => WriteKind::Append,
+        (_, seen, _) => seen,
+    }
+}
 
 /// A write's offset, and the hash of its bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,53 +44,54 @@ pub struct WriteId {
 }
 
 /// The refused writes of one FUSE node.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Refusals {
-    /// The oldest first. Shared, because every request copies its node's record.
-    writes: Option<Arc<VecDeque<WriteId>>>,
+    /// The oldest first.
+    writes: Vec<WriteId>,
     pub invented_size: Option<u64>,
-    /// Where the next part of the latest write would begin, if that write was refused and filled its request.
-    pub next_part: Option<u64>,
-    /// Earlier sizes that a write at that offset has ruled out, each with the number of its request. An append that the
-    /// kernel sent before that write can still be waiting for a thread.
-    ruled_out: Option<Arc<VecDeque<(u64, u64)>>>,
 }
 
 impl Refusals {
     pub fn add(&mut self, write: WriteId) {
-        push(&mut self.writes, write);
+        self.writes.drain(..(self.writes.len() + 1).saturating_sub(MAX_REFUSALS));
+        self.writes.push(write);
     }
 
-    /// Whether a write with this hash has been refused.
-    pub fn has(&self, hash: u64) -> bool {
-        self.writes.iter().flat_map(|all| all.iter()).any(|refused| refused.hash == hash)
-    }
-
-    pub fn note_ruled_out(&mut self, size: u64, request: u64) {
-        push(&mut self.ruled_out, (size, request));
-    }
-
-    /// Whether `size` was ruled out only by a write that the kernel sent after `request`.
-    pub fn was_possible_for(&self, size: u64, request: u64) -> bool {
-        self.ruled_out.iter().flat_map(|all| all.iter()).any(|&(it, by)| it == size && request < by)
-    }
-
-    /// Says what `write` is, and forgets the refusal that it repeats. `is_at_size` says that the kernel may have had its
-    /// offset as the size.
-    pub fn take(&mut self, write: WriteId, is_at_size: bool) -> WriteKind {
-        let Some(writes) = &mut self.writes else { return WriteKind::Unknown };
-        let is_repeated =
-            |refused: &WriteId| refused.hash == write.hash && (refused.offset == write.offset) != is_at_size;
-        match writes.iter().position(is_repeated).and_then(|index| Arc::make_mut(writes).remove(index)) {
-            Some(_) if !is_at_size => WriteKind::Repeated,
-            Some(_) if self.invented_size == Some(write.offset) => WriteKind::Append,
-            _ => WriteKind::Unknown,
+    /// Forgets the refusal that `write` repeats, if any.
+    pub fn take(&mut self, write: WriteId) -> Repetition {
+        let same = self.writes.iter().position(|&refused| refused == write);
+        let found = same.or_else(|| self.writes.iter().position(|refused| refused.hash == write.hash));
+        match found.map(|index| self.writes.remove(index)) {
+            Some(refused) if refused == write => Repetition::AtSameOffset,
+            Some(_) if self.invented_size == Some(write.offset) => Repetition::AtInventedSize,
+            _ => Repetition::None,
         }
     }
 }
 
-fn push<T: Clone>(queue: &mut Option<Arc<VecDeque<T>>>, item: T) {
-    let queue = Arc::make_mut(queue.get_or_insert_default());
-    queue.drain(..(queue.len() + 1).saturating_sub(MAX_REFUSALS));
-    queue.push_back(item);
+#[cfg(test)]
+mod tests {
+    use WriteKind::{Append, Offset, Unknown};
+
+    use super::*;
+
+    #[test]
+    fn a_write_is_refused_only_if_nothing_shows_what_it_is() {
+        for (place, seen, repetition, decided) in [
+            (Place::Elsewhere, Unknown, Repetition::None, Offset),
+            // The thread has gone on to append the same bytes.
+            (Place::Elsewhere, Append, Repetition::None, Offset),
+            (Place::AtSize, Append, Repetition::None, Append),
+            (Place::AtSize, Offset, Repetition::AtInventedSize, Offset),
+            (Place::AtSize, Unknown, Repetition::None, Unknown),
+            // The size has come back to the refused offset.
+            (Place::AtSize, Unknown, Repetition::AtSameOffset, Unknown),
+            (Place::AtSize, Unknown, Repetition::AtInventedSize, Append),
+            (Place::AtPassedSize, Append, Repetition::AtSameOffset, Append),
+            (Place::AtPassedSize, Unknown, Repetition::None, Unknown),
+            (Place::AtPassedSize, Unknown, Repetition::AtSameOffset, Offset),
+        ] {
+            assert_eq!(decide(place, seen, repetition), decided, "{place:?}, {seen:?}, {repetition:?}");
+        }
+    }
 }

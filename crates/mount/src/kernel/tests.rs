@@ -13,7 +13,6 @@ use super::files::Files;
 use super::nodes::Nodes;
 use super::records::{self, Records};
 use crate::fuse::Device;
-use crate::fuse::abi::InHeader;
 
 const FILE: InodeId = InodeId(7);
 
@@ -21,7 +20,6 @@ const FILE: InodeId = InodeId(7);
 struct Process {
     memory: OwnedFd,
     table: RecoveryTable,
-    device: Arc<Device>,
     nodes: Arc<Nodes>,
     files: Files,
     baselines: Arc<Baselines>,
@@ -40,9 +38,9 @@ impl Process {
     fn with_table(memory: OwnedFd, table: RecoveryTable) -> Self {
         let records = Records::open(&table).unwrap();
         let device = Arc::new(Device::null().unwrap());
-        let files = Files::restore(device.clone(), &records).unwrap();
+        let files = Files::restore(device, &records).unwrap();
         let baselines = Arc::new(Baselines::restore(1 << 20, &records, |_| ()).unwrap());
-        Self { memory, table, device, nodes: files.nodes(), files, baselines }
+        Self { memory, table, nodes: files.nodes(), files, baselines }
     }
 
     /// Returns the successor.
@@ -54,7 +52,7 @@ impl Process {
     /// A lookup in the root. Another host has removed any other name of the file.
     fn look_up(&self, name: &str, attributes: &Attributes) -> u64 {
         let dentry = self.nodes.dentry(1, name.as_bytes());
-        self.files.select_node(attributes, Instant::now(), &dentry)
+        self.files.select_node(&mut { *attributes }, &dentry)
     }
 
     fn saved(&self, kind: catena_recovery::Kind) -> Vec<Vec<u8>> {
@@ -104,81 +102,21 @@ fn a_crash_between_the_lookups_of_a_rename_does_not_hide_another_hosts_move() {
 }
 
 #[test]
-fn a_call_that_was_not_answered_leaves_the_size_before_it_possible() {
+fn a_successor_allows_for_every_size_that_an_append_may_have() {
     let first = Process::first();
     let node = first.look_up("a", &file(10));
-    first.files.resize(node, || first.files.note_write(node, 1, 10..20, false));
-    let second = first.files.resize(node, || {
-        first.files.note_write(node, 1, 20..30, false);
-        first.crash()
+    first.files.change(node, |file| {
+        file.size.pursue(super::sizes::Wanted { size: 20, epoch: 0, is_urgent: true, prefers_lock: false });
+        file.size.end_raise(true, true);
+        file.size.begin_write(2, 30);
+        file.size.end_write(2, 30, true);
     });
+    let second = first.crash();
     let possible =
-        |process: &Process| [5, 10, 20, 30].map(|size| process.files.may_have_had_size(node, size));
-    assert_eq!(possible(&second), [false, false, true, true]);
-    assert_eq!(second.files.check_write(node, 9, &(20..21)).0, Some(20));
-
-    let third = second.files.resize(node, || {
-        let changed = Attributes { permissions: 0o600, ..file(5) };
-        second.files.note_forced_update(node, 2, &changed);
-        second.crash()
-    });
-    assert_eq!(possible(&third), [true, false, true, true]);
-}
-
-#[test]
-fn an_asynchronous_write_that_a_fall_in_size_overtook_rules_out_no_size() {
-    for is_by_truncate in [true, false] {
-        let process = Process::first();
-        let (files, node) = (&process.files, process.look_up("a", &file(1000)));
-        if is_by_truncate {
-            files.note_forced_update(node, 3, &file(100));
-        } else {
-            process.look_up("a", &file(100));
-        }
-        files.note_write(node, 1, 500..1000, false);
-        files.note_write(node, 2, 100..500, false);
-        assert!(files.may_have_had_size(node, 100));
-        files.note_write(node, 4, 200..300, false);
-        assert!(files.may_have_had_size(node, 300));
-    }
-}
-
-#[test]
-fn a_write_at_an_old_size_does_not_clear_an_append_that_it_has_overtaken() {
-    for is_refused in [true, false] {
-        let process = Process::first();
-        let (files, node) = (&process.files, process.look_up("a", &file(10)));
-        files.getattr(node, 0, || Ok(file(100))).unwrap();
-        if is_refused {
-            files.note_refused_write(node, 2, super::refusals::WriteId { offset: 10, hash: 0 }, 20, 100);
-        } else {
-            files.note_write(node, 2, 10..20, false);
-        }
-        assert_eq!([1, 3].map(|request| files.check_write(node, request, &(10..15)).0), [Some(10), None]);
-    }
-}
-
-#[test]
-fn the_next_part_of_a_long_append_is_suspected_although_a_stat_has_passed_it() {
-    let process = Process::first();
-    let (files, node, part) = (&process.files, process.look_up("a", &file(0)), 16 << 20);
-    files.getattr(node, 0, || Ok(file(3 * part))).unwrap();
-    files.note_write(node, 1, 0..part, false);
-    assert_eq!(files.check_write(node, 9, &(part..part + 1)).0, Some(part));
-}
-
-#[test]
-fn a_crash_merges_earlier_sizes_and_a_handover_keeps_them_apart() {
-    for is_planned in [false, true] {
-        let first = Process::first();
-        (1..100).for_each(|step| assert_eq!(first.look_up("a", &file(step * 10)), FILE.0));
-        if is_planned {
-            first.files.hand_over();
-        }
-        let second = first.crash();
-        assert!((1..100).all(|step| second.files.may_have_had_size(FILE.0, step * 10)));
-        assert_eq!(second.files.may_have_had_size(FILE.0, 15), !is_planned);
-    }
+        || second.files.look(node, |file| [10, 20, 30, 31].map(|size| file.size.may_have_been(size, 4)));
+    assert_eq!(possible(), Some([true, true, true, false]));
+    second.files.change(node, |file| file.size.measure(20));
+    assert_eq!(possible(), Some([true, true, false, false]));
 }
 
 #[test]
@@ -250,7 +188,8 @@ fn a_process_that_cannot_read_a_record_leaves_all_of_them_for_the_next() {
 fn records_keep_their_layout() {
     let process = Process::first();
     process.look_up("a", &file(10));
-    process.look_up("a", &file(20));
+    let node = process.look_up("a", &file(20));
+    process.files.change(node, |file| file.size.end_write(2, 20, false));
     process.nodes.select_directory_node(
         &Attributes { inode: InodeId(8), ..file(0) },
         &process.nodes.dentry(1, b"d"),
@@ -265,7 +204,7 @@ fn records_keep_their_layout() {
     );
     assert_eq!(
         process.saved(records::FILE),
-        [[0, 7, 10, 0, 20, 20, 1, 10, 11, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0]]
+        [[0, 7, 0, 0, 20, 20, 1, 10, 20, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0]]
     );
 }
 
@@ -295,93 +234,4 @@ fn a_million_files_are_looked_up_and_restored() {
     println!("restored in {:?} from a table of {table_mib} MiB", began.elapsed());
     // Freeing it all takes longer than the measurement.
     std::mem::forget((unsaved, first, second));
-}
-
-#[test]
-fn a_raise_is_not_relied_on_until_a_hidden_caller_has_applied_its_truncate() {
-    let process = Process::first();
-    let (files, node, hidden) = (&process.files, process.look_up("a", &file(50)), 0);
-    files
-        .force_update(node, InHeader { pid: hidden, ..InHeader::default() }, || {
-            files.note_forced_update(node, 10, &file(0));
-            Ok(())
-        })
-        .unwrap();
-    let forced_at = Instant::now();
-    files.getattr(node, hidden, || Ok(file(100))).unwrap();
-    assert!(files.may_be_shorter_than(node, 100) || forced_at.elapsed().as_millis() > 500);
-    files.check_write(node, 12, &(0..1));
-    files.getattr(node, hidden, || Ok(file(100))).unwrap();
-    assert!(!files.may_be_shorter_than(node, 100));
-}
-
-#[test]
-fn the_kernel_ignores_a_smaller_size_that_was_fetched_before_the_file_grew_back() {
-    let process = Process::first();
-    let (files, node) = (&process.files, process.look_up("a", &file(1000)));
-    let has_dropped = process.device.watch_drops(node);
-    let stalled_fetch = || {
-        files.void_smaller_sizes(FILE, 1000, Instant::now());
-        assert!(files.nodes_to_raise(FILE, 1000).is_empty() && !has_dropped());
-        Ok(file(10))
-    };
-    files.getattr(node, 1, stalled_fetch).unwrap();
-    assert!(has_dropped());
-
-    // A later truncate is believed.
-    let has_dropped = process.device.watch_drops(node);
-    std::thread::sleep(std::time::Duration::from_millis(1));
-    files.getattr(node, 1, || Ok(file(10))).unwrap();
-    assert!(!has_dropped());
-}
-
-#[test]
-fn so_it_does_if_a_second_stat_has_seen_the_growth_before_its_announcement() {
-    let process = Process::first();
-    let (files, node) = (&process.files, process.look_up("a", &file(1000)));
-    for size in [10, 1000] {
-        files.getattr(node, 1, || Ok(file(size))).unwrap();
-    }
-    let has_dropped = process.device.watch_drops(node);
-    files.void_smaller_sizes(FILE, 1000, Instant::now());
-    assert!(has_dropped());
-    assert_eq!(files.nodes_to_raise(FILE, 1000), [node]);
-}
-
-#[test]
-fn a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size() {
-    let process = Process::first();
-    let node = process.look_up("file", &file(72));
-    assert!(process.files.was_told_more_than(node, 8) && !process.files.has_shrunk(node));
-    process.files.note_end_of_pages(node, 8, true);
-    process.files.note_forced_update(node, 1, &file(8));
-    assert!(!process.files.was_told_more_than(node, 8) && process.files.has_shrunk(node));
-    assert!(process.crash().files.has_shrunk(node));
-}
-
-#[test]
-fn a_slow_raise_does_not_count_if_the_kernel_has_learned_a_smaller_size_since() {
-    let short_read: fn(&Files, u64) = |files, node| files.note_end_of_pages(node, 8, true);
-    let stat: fn(&Files, u64) = |files, node| _ = files.getattr(node, 0, || Ok(file(8)));
-    for (meanwhile, may_be_shorter) in [(short_read, true), (stat, true), (|_, _| (), false)] {
-        let process = Process::first();
-        let (files, node) = (&process.files, process.look_up("file", &file(8)));
-        files
-            .fetch_and_raise(node, 0, files.get(node), None, || Ok(file(72)), |_| meanwhile(files, node))
-            .unwrap();
-        assert_eq!(files.may_be_shorter_than(node, 72), may_be_shorter);
-    }
-}
-
-#[test]
-fn an_own_write_after_the_check_does_not_call_off_a_raise_for_another_host() {
-    let process = Process::first();
-    let (files, node) = (&process.files, process.look_up("file", &file(8)));
-    let checked_at = Some(Instant::now());
-    assert_eq!(files.check_min_sizes(FILE, 16, |_| None), [node]);
-    files.note_write(node, 1, 16..24, false);
-    let mut raised = None;
-    let raise = |size| raised = Some(size);
-    files.fetch_and_raise(node, 0, files.get(node), checked_at, || Ok(file(24)), raise).unwrap();
-    assert_eq!(raised, Some(24));
 }

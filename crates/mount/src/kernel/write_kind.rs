@@ -4,10 +4,9 @@
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if the file has another size, unless the caller's own
 //! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 //!
-//! On a descriptor with `O_APPEND`, a write whose request is not found is an append only if its caller has no way to make
-//! asynchronous writes, and waits in a call without `RWF_NOAPPEND`. A hidden caller's write is taken for one, unless the
-//! kernel's size had passed its offset before the caller can have got the inode lock. So is the write of an io_uring worker
-//! that waits, if no entry of its process has the flag: programs reuse entries and vectors as soon as they have submitted them.
+//! A write whose request is not found goes by its descriptor if it must be a synchronous one, as that of `sendfile` is. With
+//! `O_APPEND`, so does the write of an io_uring worker that waits, if no entry of its process has `RWF_NOAPPEND`: programs reuse
+//! entries and vectors as soon as they have submitted them.
 
 use std::io::IoSlice;
 use std::sync::LazyLock;
@@ -40,6 +39,8 @@ pub struct Received<'request> {
     pub header: InHeader,
     pub request: TransferIn,
     pub bytes: &'request [u8],
+    /// The kernel is sure to keep the calling thread until this write is answered.
+    pub caller_waits: bool,
     /// The kernel may have split the caller's write after this request.
     pub may_go_on: bool,
     /// The most pages of the caller's memory that one request holds.
@@ -47,32 +48,20 @@ pub struct Received<'request> {
 }
 
 impl Received<'_> {
-    /// `None` if the caller's request cannot be found. With `O_APPEND`, that is [`WriteKind::Unknown`] unless the caller is hidden.
-    /// `caller_waits` says that the kernel keeps the calling thread until this write is answered. `fits_append` says that
-    /// an append whose caller waits can have this offset.
-    ///
-    /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
+    /// A caller that does not wait may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc`
     /// needs. So the thread that must answer the write does not even ask for such a caller's system call itself.
-    pub fn write_kind(
-        self,
-        inspections: &Inspections,
-        caller_waits: bool,
-        fits_append: bool,
-    ) -> Option<WriteKind> {
-        let (Self { header, .. }, without_bytes) = (self, self.without_bytes());
+    pub fn write_kind(self, inspections: &Inspections) -> WriteKind {
+        self.inspect(inspections).unwrap_or(WriteKind::Unknown)
+    }
+
+    fn inspect(self, inspections: &Inspections) -> Option<WriteKind> {
+        let (Self { header, caller_waits, .. }, without_bytes) = (self, self.without_bytes());
         if self.has_o_append() && !*KERNEL_HAS_NOAPPEND {
             return Some(WriteKind::Append);
         }
-        let may_look = caller_waits || caller::is_in_other_namespace(header.pid);
-        let call = match may_look.then(|| caller::system_call_if_prompt(header.pid)) {
-            Some(Poll::Ready(call)) if call != Some(SystemCall::Computing) => Some(call),
-            _ => inspections.run(header, move || Some(find_call(header.pid, caller_waits))),
-        };
-        let in_doubt = self.has_o_append().then_some(WriteKind::Unknown);
-        let call = match call {
-            Some(Some(call)) => call,
-            Some(None) if !caller::is_gone(header.pid) => return None,
-            _ => return in_doubt,
+        let call = match caller_waits.then(|| caller::system_call_if_prompt(header.pid)) {
+            Some(Poll::Ready(call)) if call != Some(SystemCall::Computing) => call?,
+            _ => inspections.run(header, move || find_call(header.pid, caller_waits))?,
         };
         // The usual cases, which need no copy of the bytes.
         if let SystemCall::Write(write) = call {
@@ -82,31 +71,26 @@ impl Received<'_> {
                 };
                 match inspections.run(header, move || Some(plain())) {
                     Some(None) => {}
-                    found => return found.flatten().or(in_doubt),
+                    found => return found.flatten(),
                 }
             } else if self.has_o_append() && caller_waits && !caller::is_io_uring_worker(header.pid) {
                 return Some(WriteKind::Append);
             }
         }
         let bytes = self.bytes.to_vec();
-        let find = move || {
-            Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits, fits_append)
-        };
-        inspections.run(header, find).or(in_doubt)
+        let find = move || Received { bytes: &bytes, ..without_bytes }.find_in_memory(call, caller_waits);
+        inspections.run(header, find)
     }
 
     fn without_bytes(self) -> Received<'static> {
-        let Self { header, request, may_go_on, max_pages, .. } = self;
-        Received { header, request, bytes: &[], may_go_on, max_pages }
+        let Self { header, request, caller_waits, may_go_on, max_pages, .. } = self;
+        Received { header, request, bytes: &[], caller_waits, may_go_on, max_pages }
     }
 
     /// The length of the append that begins with this request, or 0 if the caller is making none. `None` if it cannot be
     /// inspected.
-    pub fn append_length(self, inspections: &Inspections, caller_waits: bool) -> Option<u64> {
-        let (header, without_bytes) = (self.header, self.without_bytes());
-        if caller::is_in_other_namespace(header.pid) {
-            return None;
-        }
+    pub fn append_length(self, inspections: &Inspections) -> Option<u64> {
+        let (Self { header, caller_waits, .. }, without_bytes) = (self, self.without_bytes());
         let sample = self.bytes[..self.bytes.len().min(SAMPLE_BYTES)].to_vec();
         inspections.run(header, move || {
             let (call, memory) = (caller::system_call(header.pid)?, CallerMemory::new(header.pid));
@@ -133,7 +117,7 @@ impl Received<'_> {
         write.flags & libc::RWF_APPEND != 0 || (self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0)
     }
 
-    fn find_in_memory(self, call: SystemCall, caller_waits: bool, fits_append: bool) -> Option<WriteKind> {
+    fn find_in_memory(self, call: SystemCall, caller_waits: bool) -> Option<WriteKind> {
         let memory = CallerMemory::new(self.header.pid);
         if let SystemCall::Write(write) = call
             && let found @ Some(_) = self.classify_sync_write(&memory, write, caller_waits)
@@ -141,17 +125,18 @@ impl Received<'_> {
             return found;
         }
         let (thread, queue) = (self.header.pid, self.queue(&memory, call, caller_waits));
+        let is_worker = caller::is_io_uring_worker(thread);
         let is_unseen_append = || {
-            if caller::is_io_uring_worker(thread) {
-                fits_append
-                    && queue.iter().all(|write| self.is_append(write))
-                    && (caller_waits || caller::may_await_answer(thread))
-            } else {
-                self.is_unseen_synchronous_append(&memory, call)
-            }
+            is_worker
+                && self.has_o_append()
+                && queue.iter().all(|write| self.is_append(write))
+                && (caller_waits || caller::may_await_answer(thread))
         };
-        self.classify_queued_write(&memory, &queue)
-            .or_else(|| (self.has_o_append() && is_unseen_append()).then_some(WriteKind::Append))
+        (!is_worker)
+            .then(|| self.classify_unseen_call(&memory, call))
+            .flatten()
+            .or_else(|| self.classify_queued_write(&memory, &queue))
+            .or_else(|| is_unseen_append().then_some(WriteKind::Append))
     }
 
     /// The asynchronous writes among which this request may be.
@@ -171,15 +156,21 @@ impl Received<'_> {
         .unwrap_or_default()
     }
 
-    /// For the synchronous appends that are not found, such as a 32-bit process's, or one through another file system.
-    fn is_unseen_synchronous_append(self, memory: &CallerMemory, call: SystemCall) -> bool {
+    /// For the synchronous writes that are not found: those of `sendfile` and `splice`, of a 32-bit process, of a core dump,
+    /// and those that come through another file system.
+    ///
+    /// A thread can make a ring's write on its way out of any call, and a ring need not show in its mappings. But only a
+    /// write with `O_DIRECT` is made without a worker.
+    fn classify_unseen_call(self, memory: &CallerMemory, call: SystemCall) -> Option<WriteKind> {
         let thread = self.header.pid;
-        let may_be_appending = || match call {
+        let is_append = match call {
             SystemCall::Write(write) => self.is_append(&write),
-            SystemCall::Other => caller::may_await_answer(thread),
-            _ => false,
+            SystemCall::Splice | SystemCall::Other if caller::may_await_answer(thread) => self.has_o_append(),
+            _ => return None,
         };
-        !memory.may_have_asynchronous_writes() && may_be_appending()
+        let is_synchronous = (self.caller_waits && caller::waits_in_synchronous_request(thread))
+            || (self.request.flags & libc::O_DIRECT == 0 && !memory.may_use_io_submit());
+        is_synchronous.then_some(if is_append { WriteKind::Append } else { WriteKind::Offset })
     }
 
     /// Whether this request is all of `write`, or one of the parts into which the kernel splits it.

@@ -19,12 +19,7 @@ const STEP: Duration = Duration::from_millis(100);
 /// How a part was answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartOutcome {
-    /// It cannot have been an append.
     Written,
-    /// Its offset was a remembered size.
-    WrittenAtSize,
-    /// It repeated a refused append, and went to the end of the file instead of its offset.
-    Appended,
     Failed(Errno),
 }
 

@@ -7,9 +7,8 @@ use catena_client::{InodeId, Interrupt};
 use rustix::io::Result;
 
 use super::Files;
-use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{drop_usable_pages, with_extensible_deadline};
-use crate::kernel::file::KernelFile;
+use crate::kernel::file::{INFLATED_SIZE, KernelFile};
 
 /// How long a read or a write waits for a drop beside write-backs, which may not be the drop's own.
 const MAX_WAIT_FOR_WRITE_BACKS: Duration = Duration::from_secs(60);
@@ -17,7 +16,7 @@ const MAX_WAIT_FOR_WRITE_BACKS: Duration = Duration::from_secs(60);
 impl Files {
     /// The nodes that may have pages.
     pub fn with_pages(&self) -> Vec<u64> {
-        self.table.lock().iter().filter(|(_, file)| file.state().has_pages).map(|(&node, _)| node).collect()
+        self.table.lock().iter().filter(|(_, file)| file.has_pages).map(|(&node, _)| node).collect()
     }
 
     /// Serves a request that fills the pages of `bytes`.
@@ -31,9 +30,7 @@ impl Files {
         interrupt: &Interrupt,
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
-        if let Some(file) = self.table.lock().get_mut(&node).filter(|file| !file.state().has_pages) {
-            file.change(node, &self.records, |file| file.has_pages = true);
-        }
+        self.change(node, |file| file.has_pages = true);
         if self.aliases_with_pages(inode, node).is_empty() {
             let outcome = self.page_reads.serve(inode, node, bytes.clone(), interrupt, &mut read);
             // An alias's first read may have gone around this one.
@@ -89,7 +86,7 @@ impl Files {
         }
         let count = |counter: fn(&KernelFile) -> u64| -> u64 {
             let table = self.table.lock();
-            nodes.iter().filter_map(|node| table.get(node)).map(|file| counter(file.state())).sum()
+            nodes.iter().filter_map(|node| table.get(node)).map(|file| counter(file)).sum()
         };
         let (began, mut ended) = (Instant::now(), count(|file| file.write_backs_ended));
         let extend = |_| {
@@ -103,22 +100,13 @@ impl Files {
         }
     }
 
-    pub fn has_aliases(&self, inode: InodeId, node: u64) -> bool {
-        self.nodes.all(inode).iter().any(|&alias| alias != node)
-    }
-
     fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
         self.nodes_with_pages(inode).into_iter().filter(|&alias| alias != node).collect()
     }
 
     /// Roughly the file's size, if the node may have pages.
     pub fn size_if_paged(&self, node: u64) -> Option<u64> {
-        let table = self.table.lock();
-        table
-            .get(&node)
-            .map(|file| file.state())
-            .filter(|it| it.has_pages)
-            .map(|it| it.latest.max(it.min_size))
+        self.look(node, |file| file.has_pages.then_some(file.paged_size))?
     }
 
     /// Has the kernel write back and drop the file's pages.
@@ -151,7 +139,7 @@ impl Files {
             let sides = [0..held.start, end..u64::MAX];
             let drop_all =
                 move || sides.iter().for_each(|side| page_reads.drop_other_pages(&device, node, side));
-            let count = || self.get(node).map(|file| file.write_backs_ended);
+            let count = || self.look(node, |file| file.write_backs_ended);
             let mut ended = count();
             with_extensible_deadline(drop_all, |_| std::mem::replace(&mut ended, count()) != ended);
         }
@@ -170,7 +158,7 @@ impl Files {
     }
 
     fn while_dropping(&self, node: u64, drop_pages: impl FnOnce()) {
-        if self.get(node).is_some_and(|file| file.may_have_writable_mapping) {
+        if self.look(node, |file| file.may_have_writable_mapping) == Some(true) {
             self.read_buffers.while_dropping(self.nodes.inode(node), drop_pages)
         } else {
             drop_pages()
@@ -178,45 +166,30 @@ impl Files {
     }
 
     pub fn note_writable_pages(&self, node: u64) {
-        if let Some(file) = self.table.lock().get_mut(&node) {
-            file.narrow(|file| file.may_have_writable_mapping = true);
-        }
+        self.change(node, |file| file.may_have_writable_mapping = true);
     }
 
     /// Only these are told to drop pages, because that also makes the kernel ignore the attributes in replies that are in
     /// flight.
     pub fn nodes_with_pages(&self, inode: InodeId) -> Vec<u64> {
         let (table, mut nodes) = (self.table.lock(), Vec::from_iter(self.nodes.all(inode)));
-        nodes.retain(|node| table.get(node).is_some_and(|file| file.state().has_pages));
+        nodes.retain(|node| table.get(node).is_some_and(|file| file.has_pages));
         nodes
     }
 
-    /// Serves a write through `node`, and keeps the file's pages in step with it.
-    pub fn keep_pages_fresh<T>(
-        &self,
-        inode: InodeId,
-        node: u64,
-        request: &TransferIn,
-        write: impl FnOnce() -> T,
-    ) -> T {
-        // Two nodes that were writing back pages would wait for each other.
-        if request.transfer_flags & abi::WRITE_CACHE != 0 {
-            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_begun += 1));
-            let outcome = write();
-            self.table.lock().entry(node).and_modify(|it| it.narrow(|file| file.write_backs_ended += 1));
-            return outcome;
-        }
-        let may_be_append =
-            request.flags & libc::O_APPEND != 0 || self.may_have_had_size(node, request.offset);
-        let bytes = if !may_be_append {
-            request.offset..request.offset.saturating_add(request.size.into())
-        } else if self.aliases_with_pages(inode, node).is_empty() {
-            self.get(node).map_or(0, |file| file.min_size.min(request.offset))..u64::MAX
-        } else {
-            // It lands at the true end, which only the node that has the pages is sure to know.
-            0..u64::MAX
-        };
-        self.change_bytes(inode, node, bytes, write)
+    /// Serves a write-back, for which a drop may be waiting.
+    pub fn count_write_back<T>(&self, node: u64, write_back: impl FnOnce() -> T) -> T {
+        self.change(node, |file| file.write_backs_begun += 1);
+        let outcome = write_back();
+        self.change(node, |file| file.write_backs_ended += 1);
+        outcome
+    }
+
+    /// Widens `bytes` to the file's last page if they begin past it. A mapping may have stored past the end there, and growth
+    /// must not make those stores part of the file.
+    pub fn exposed_by(&self, node: u64, bytes: Range<u64>) -> Range<u64> {
+        let size = self.look(node, |file| if file.size.low() < INFLATED_SIZE { file.size.low() } else { 0 });
+        size.unwrap_or(0).min(bytes.start)..bytes.end
     }
 
     /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case the first drop
@@ -234,10 +207,5 @@ impl Files {
         });
         self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
         outcome
-    }
-
-    /// Call inside [`Self::change_bytes`], once the bytes have changed and before waiting for a page.
-    pub fn end_change(&self) {
-        self.page_reads.end_change();
     }
 }

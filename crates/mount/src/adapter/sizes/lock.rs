@@ -1,0 +1,240 @@
+//! The kernel's inode lock, which the mount holds by leaving a request unanswered, and the answers that are given under it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use catena_client::{Attributes, LeaseKeeper};
+use rustix::io::{Errno, Result};
+
+use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use crate::adapter::attributes::attr_reply;
+use crate::fuse::abi::InHeader;
+use crate::fuse::caller::AnsweredCall;
+use crate::fuse::own_calls::remembered_size;
+use crate::fuse::settle::{Means, Settle};
+use crate::kernel::sizes::{Caller, Holder, RememberedSize, Update};
+
+/// Stands for an unanswered request whose caller has the inode lock. Drop it before a program's request is answered,
+/// unless the answer is an update.
+pub struct InodeLock {
+    sizes: Arc<Sizes>,
+    pub(super) node: u64,
+    pub(super) request: u64,
+    caller: Caller,
+    settle: Option<Settle>,
+}
+
+/// Keeps other hosts from writing until the kernel has acted on an answer, for which it zeroes part of a page. Drop it once
+/// that answer has left.
+pub struct Zeroing {
+    lock: InodeLock,
+    keeper: Option<LeaseKeeper>,
+}
+
+impl Sizes {
+    /// For a request that the kernel makes only under the lock.
+    pub fn held_by(self: &Arc<Self>, node: u64, request: InHeader) -> Result<InodeLock> {
+        self.hold(node, request.unique, Caller::Thread(request.pid), None)
+    }
+
+    /// Runs `change` once no [barrier](Holder::Barrier) is in the way. Fails if that lasts long: the kernel may be waiting for
+    /// a write-back, which a truncate holds up.
+    pub fn past_barrier<T>(
+        &self,
+        node: u64,
+        limit: Duration,
+        change: impl Fn(&mut RememberedSize) -> T,
+    ) -> Result<Option<T>> {
+        let mut waited = Duration::ZERO;
+        loop {
+            match self.change(node, |it| (!it.is_barred()).then(|| change(it))) {
+                Some(None) if waited < limit => pause().map(|()| waited += POLL_INTERVAL)?,
+                Some(None) => return Err(Errno::IO),
+                outcome => return Ok(outcome.flatten()),
+            }
+        }
+    }
+
+    /// For a lock whose holder is waiting for a page read.
+    pub(super) fn try_to_bar(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
+        let request = self.next_settle.fetch_add(2, Relaxed);
+        let barrier = InodeLock { sizes: self.clone(), node, request, caller: Caller::Mount, settle: None };
+        (self.change(node, |it| it.try_to_bar(request))? && !self.queue.has_write(node)).then_some(barrier)
+    }
+
+    /// Takes the lock with a settle. A pause of this whole process hardly counts towards `limit`.
+    pub fn try_lock(self: &Arc<Self>, node: u64, limit: Duration) -> Result<Option<InodeLock>> {
+        self.lock_while(node, |waited| waited < limit)
+    }
+
+    pub(super) fn lock_while(
+        self: &Arc<Self>,
+        node: u64,
+        may_wait: impl Fn(Duration) -> bool,
+    ) -> Result<Option<InodeLock>> {
+        const STEP: Duration = Duration::from_millis(1);
+        if self.is_quiescing.load(Relaxed) {
+            return Ok(None);
+        }
+        let (have_writes_ended, mut waited) = (self.queue.watch(node), Duration::ZERO);
+        let settle = self.settles.begin(node, Means::Chown)?;
+        while !settle.await_request(STEP)? {
+            waited += STEP;
+            if !may_wait(waited) {
+                return Ok(None);
+            }
+        }
+        let lock = self.hold(node, self.next_settle.fetch_add(2, Relaxed), Caller::Mount, Some(settle))?;
+        if have_writes_ended() {
+            self.change(node, RememberedSize::forget_writes);
+        }
+        Ok(Some(lock))
+    }
+
+    fn hold(
+        self: &Arc<Self>,
+        node: u64,
+        request: u64,
+        caller: Caller,
+        settle: Option<Settle>,
+    ) -> Result<InodeLock> {
+        const MAX_WAIT_FOR_BARRIER: Duration = Duration::from_secs(30);
+        self.past_barrier(node, MAX_WAIT_FOR_BARRIER, |it| it.hold(Holder::Other { request }))?;
+        Ok(InodeLock { sizes: self.clone(), node, request, caller, settle })
+    }
+
+    /// Returns whether the kernel has finished acting on the answer to `request`, within about `limit`.
+    ///
+    /// The next holder of the lock proves that. But a call that gets the lock ahead of the settle may not show that it has it,
+    /// and may be waiting for whoever waits here. So the answered thread is watched too.
+    pub(super) fn await_update(self: &Arc<Self>, node: u64, request: u64, limit: Duration) -> Result<bool> {
+        let caller = || match self.look(node, RememberedSize::update) {
+            Update::Answered { request: answered, caller } if answered == request => Some(caller),
+            _ => None,
+        };
+        let (began, mut call) = (Instant::now(), None);
+        while let Some(found) = caller() {
+            if began.elapsed() >= limit {
+                return Ok(false);
+            } else if let Caller::Thread(thread) = found
+                // The answer has left.
+                && !self.look(node, RememberedSize::is_held)
+            {
+                let call = call.get_or_insert_with(|| AnsweredCall::of(thread));
+                let is_awaited = || caller().is_some() && !call.has_returned();
+                if !is_awaited()
+                    || self
+                        .lock_while(node, |it| it < BRIEF_WAIT && is_awaited())
+                        .is_ok_and(|it| it.is_some())
+                {
+                    self.change(node, |it| it.finish(request));
+                    break;
+                }
+            }
+            pause()?;
+        }
+        Ok(true)
+    }
+
+    /// Call once a file is open, and before it is followed. See [`KernelFile::must_precede_open`].
+    ///
+    /// [`KernelFile::must_precede_open`]: crate::kernel::file::KernelFile::must_precede_open
+    pub fn admit_open(self: &Arc<Self>, node: u64) -> Result<()> {
+        if let Some((true, update)) =
+            self.files.look(node, |file| (file.must_precede_open, file.size.update()))
+        {
+            if let Update::Answered { request, .. } = update {
+                self.await_update(node, request, Duration::MAX)?;
+            }
+            self.files.change(node, |file| {
+                file.must_precede_open = file.size.is_held() || file.size.update() != Update::None
+            });
+        }
+        Ok(())
+    }
+}
+
+impl InodeLock {
+    /// Asks the kernel for its size, unless that is known.
+    pub fn measure(&self) -> Result<()> {
+        if self.sizes.look(self.node, |it| !it.is_exact()) {
+            let size = remembered_size(self.node)?;
+            self.sizes.change(self.node, |it| it.measure(size));
+        }
+        Ok(())
+    }
+
+    /// See [`RememberedSize::begin_resize`].
+    pub fn begin_resize(&self) -> bool {
+        self.sizes.change(self.node, RememberedSize::begin_resize) == Some(true)
+    }
+
+    /// Returns `found` with the size that the kernel has already, which must have been [measured](Self::measure). The kernel
+    /// then touches no page.
+    pub fn keep_size(&self, found: Attributes) -> Attributes {
+        Attributes { size: self.answer_as(self.caller, None).unwrap_or(found.size), ..found }
+    }
+
+    /// Returns the size for the answer. `fetched` must be from after [`Self::begin_resize`].
+    pub fn resize(&self, fetched: u64) -> u64 {
+        self.answer_as(self.caller, Some(fetched)).unwrap_or(fetched)
+    }
+
+    /// For an answer that has no size, and makes the kernel zero a range of pages.
+    pub fn punch(&self) {
+        self.answer_as(self.caller, None);
+    }
+
+    /// `None` if the node is no regular file.
+    pub(super) fn answer_as(&self, caller: Caller, fetched: Option<u64>) -> Option<u64> {
+        loop {
+            match self.sizes.change(self.node, |it| it.answer(self.request, caller, fetched))? {
+                None => std::thread::sleep(POLL_INTERVAL),
+                size => return size,
+            }
+        }
+    }
+
+    /// Whether the kernel could zero or discard a page that is read after the answer, so that a [`LeaseKeeper`] is needed.
+    /// `is_inside_a_page` says whether the zeros begin or end there.
+    pub fn needs_keeper(&self, is_inside_a_page: bool) -> bool {
+        let has_pages = self.sizes.files.change(self.node, |file| {
+            file.must_precede_open |= is_inside_a_page;
+            file.has_pages
+        });
+        (is_inside_a_page || has_pages == Some(true))
+            && self.sizes.client.is_following(self.sizes.inode(self.node))
+    }
+
+    pub fn zeroing(self, keeper: Option<LeaseKeeper>) -> Zeroing {
+        if self.sizes.look(self.node, |it| !matches!(it.update(), Update::Answered { .. })) {
+            self.sizes.change(self.node, |it| it.release(self.request));
+        }
+        Zeroing { lock: self, keeper }
+    }
+
+    /// Answers the mount's own settle, and returns once the kernel has applied `attributes`.
+    pub fn apply(mut self, attributes: Attributes) -> Result<()> {
+        let settle = self.settle.take().ok_or(Errno::INVAL)?;
+        self.sizes.change(self.node, |it| it.release(self.request));
+        let outcome = settle.apply(attr_reply(attributes));
+        self.sizes.change(self.node, |it| it.finish(self.request));
+        outcome
+    }
+}
+
+impl Drop for InodeLock {
+    fn drop(&mut self) {
+        self.sizes.change(self.node, |it| it.release(self.request));
+    }
+}
+
+impl Drop for Zeroing {
+    fn drop(&mut self) {
+        let Some(keeper) = self.keeper.take() else { return };
+        let (sizes, node, request) = (self.lock.sizes.clone(), self.lock.node, self.lock.request);
+        // Nothing interrupts this wait, so it cannot fail.
+        self.lock.sizes.threads.run(move || drop((sizes.await_update(node, request, Duration::MAX), keeper)));
+    }
+}

@@ -1,0 +1,151 @@
+//! Lowers the remembered size, after another host has shortened the file. No notification does that, so it takes a
+//! [settle](crate::fuse::settle).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_client::{Attributes, LeaseKeeper};
+use rustix::io::{Errno, Result};
+
+use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes, is_inside_a_page, pause};
+use crate::adapter::ToErrno;
+use crate::adapter::attributes::attr_reply;
+use crate::fuse::own_calls::remembered_size;
+use crate::fuse::settle::Means;
+use crate::kernel::access::{Access, KernelAccess};
+use crate::kernel::nodes::Nodes;
+use crate::kernel::sizes::{Caller, RememberedSize};
+
+/// An attempt fails only if yet another drop or lookup overtakes it.
+const MAX_STATS: usize = 1024;
+
+/// What a lowering needs until the kernel has applied it.
+struct Lowering {
+    found: Attributes,
+    correction: Correction,
+    _keeper: Option<LeaseKeeper>,
+}
+
+/// The answer carries the owners and the mode too, so it must not cross a [correction](crate::kernel::access) of those.
+struct Correction {
+    nodes: Arc<Nodes>,
+    node: u64,
+    applied: Option<Access>,
+}
+
+impl Drop for Correction {
+    fn drop(&mut self) {
+        self.nodes.access(self.node, |kernel| kernel.end_correction(self.applied));
+    }
+}
+
+impl Sizes {
+    /// Returns whether the kernel's size is now no larger than the file's. It cannot be lowered unless the inode lock is free
+    /// within `limit`. If it is lowered, this waits for the file's page reads.
+    pub(super) fn try_to_lower(self: &Arc<Self>, node: u64, limit: Duration, fetch: Fetch) -> Result<bool> {
+        if self.client.may_miss_sizes(self.inode(node)) {
+            return Ok(false);
+        }
+        let Some(lock) = self.try_lock(node, limit)? else { return Ok(false) };
+        self.lower(lock, fetch).map(|()| true)
+    }
+
+    pub(super) fn lower(self: &Arc<Self>, lock: InodeLock, fetch: Fetch) -> Result<()> {
+        let Some(mut lowering) = self.find_smaller(&lock, fetch)? else { return Ok(()) };
+        let size = lock.resize(lowering.found.size);
+        let _changing = self.changing.read();
+        lock.apply(Attributes { size, ..lowering.found })?;
+        lowering.correction.applied.replace(Access::of(&lowering.found));
+        Ok(())
+    }
+
+    /// The same under the lock of an `lseek`. Fails with `EIO` if the kernel keeps ignoring the size.
+    pub(super) fn lower_by_stat(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch) -> Result<()> {
+        let node = lock.node;
+        for _ in 0..MAX_STATS {
+            let settle = self.settles.begin(node, Means::Stat)?;
+            while self.client.may_miss_sizes(self.inode(node)) || !settle.await_request(BRIEF_WAIT)? {
+                pause()?;
+            }
+            let Some(lowering) = self.find_smaller(lock, fetch)? else { return Ok(()) };
+            let found = lowering.found;
+            let size = lock.answer_as(Caller::Mount, Some(found.size)).unwrap_or(found.size);
+            let outcome =
+                settle.apply(attr_reply(Attributes { size, ..found })).and_then(|()| remembered_size(node));
+            self.change(node, |it| {
+                match outcome {
+                    Ok(remembered) => it.measure(remembered),
+                    Err(_) => it.doubt(),
+                }
+                it.finish(lock.request);
+            });
+            if outcome? == size {
+                return Ok(());
+            }
+        }
+        tracing::warn!("lseek fails with EIO, because the kernel keeps ignoring the file's new size");
+        Err(Errno::IO)
+    }
+
+    /// If the file is no shorter than the kernel believes, this raises the size instead.
+    fn find_smaller(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch) -> Result<Option<Lowering>> {
+        let (node, inode) = (lock.node, self.inode(lock.node));
+        self.client.resume_following(inode).errno()?;
+        lock.measure()?;
+        lock.begin_resize();
+        let remembered = self.look(node, RememberedSize::high);
+        let (mut size, mut keeper) = (fetch().errno()?, None);
+        if size < remembered {
+            let nodes = self.files.nodes();
+            while nodes.access(node, KernelAccess::begin_correction) == Some(false) {
+                pause()?;
+            }
+            let correction = Correction { nodes, node, applied: None };
+            let found = self.client.getattr_if_heard(inode).errno()?;
+            // The kernel is about to zero part of a page, which the write-back of a stale page would take for stores.
+            self.client.await_current_pages(inode).errno()?;
+            if lock.needs_keeper(is_inside_a_page(size)) {
+                let keeper = keeper.insert(self.client.lease_keeper(inode).errno()?);
+                size = loop {
+                    match self.client.keep_lease_for_size(keeper).errno()? {
+                        Some(size) => break size,
+                        // Other hosts' stores come first, and the fetch waits for them.
+                        None => pause().and_then(|()| fetch().errno()).map(drop)?,
+                    }
+                };
+            }
+            if size < remembered {
+                // Behind a barrier, the kernel may have less than `remembered`.
+                self.raise(node, true, &|| Ok(size))?;
+                return Ok(Some(Lowering {
+                    found: Attributes { size, ..found },
+                    correction,
+                    _keeper: keeper,
+                }));
+            }
+        }
+        self.raise(node, true, &|| Ok(size)).map(|()| None)
+    }
+
+    /// Has another thread lower the size, for a page read that the holder of the inode lock may be waiting for.
+    pub(super) fn lower_without_lock(self: &Arc<Self>, node: u64) {
+        let Some(barrier) = self.try_to_bar(node) else { return };
+        let (sizes, inode) = (self.clone(), self.inode(node));
+        self.threads.run(move || _ = sizes.lower_by_stat(&barrier, &|| sizes.client.size(inode)));
+    }
+
+    /// Has another thread make the node's size exact, once the inode lock is free.
+    pub fn adjust_soon(self: &Arc<Self>, node: u64) {
+        if !self.adjusting.lock().insert(node) {
+            return;
+        }
+        let (sizes, inode) = (self.clone(), self.inode(node));
+        self.threads.run(move || {
+            let fetch = || sizes.size_if_heard(inode);
+            while sizes.try_to_lower(node, Duration::MAX, &fetch) == Ok(false) {
+                std::thread::sleep(BRIEF_WAIT);
+            }
+            sizes.adjusting.lock().remove(&node);
+        });
+    }
+}

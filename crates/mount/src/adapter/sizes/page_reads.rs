@@ -1,0 +1,91 @@
+//! Fits the remembered size to a read that fills the kernel's pages.
+//!
+//! The kernel crops write-backs at its own size, so that must not be too small. It fills a short answer up with zeros, and
+//! `sendfile` gives those out as far as that size, so it must not be too large either.
+//!
+//! Whoever has the inode lock may be waiting for these very pages. So nothing here waits long: the read lets go of its lease
+//! and its turn, and starts again.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::io::{Errno, Result};
+
+use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use crate::fuse::own_calls::remembered_size;
+use crate::kernel::lease_waits::may_be_one_folio;
+use crate::kernel::sizes::{RememberedSize, Step, Update};
+
+/// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
+const MAX_BLOCKED_ATTEMPTS: u32 = 25;
+
+/// One page read's attempts.
+pub struct PageFit<'sizes> {
+    sizes: &'sizes Arc<Sizes>,
+    node: u64,
+    bytes: Range<u64>,
+    blocked_attempts: u32,
+}
+
+impl<'sizes> PageFit<'sizes> {
+    pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
+        Self { sizes, node, bytes, blocked_attempts: 0 }
+    }
+
+    /// Call under the lease, before reading from a file of `size` bytes. Returns false if the read must start again.
+    pub fn reach(&mut self, size: u64) -> Result<bool> {
+        let Self { sizes, node, .. } = *self;
+        sizes.files.change(node, |file| file.paged_size = size);
+        // `getattr` may ask meta, and so wait for a recall that waits for this read.
+        let fetched =
+            sizes.fetch(node, &|| Ok(sizes.client.published_attributes(sizes.inode(node))?.size))?;
+        if sizes.try_to_raise(node, fetched, false, BRIEF_WAIT)? == Step::Done {
+            return Ok(true);
+        }
+        // A truncate applies its size, and then waits for the pages.
+        let is_answered = matches!(sizes.look(node, RememberedSize::update), Update::Answered { .. });
+        let remembered = remembered_size(node)?.min(sizes.look(node, RememberedSize::low));
+        if is_answered && remembered >= size.min(self.bytes.end) {
+            return Ok(true);
+        }
+        let is_inside = self.bytes.start < remembered;
+        self.try_again(|| is_inside)
+    }
+
+    /// Call under the lease, once `length` bytes have been read. Returns false if the read must start again.
+    pub fn end(&mut self, length: u64, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
+        let (Self { sizes, node, .. }, end) = (&*self, self.bytes.start + length);
+        let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
+        if end == self.bytes.end || !sizes.look(*node, may_be_longer) || remembered_size(*node)? <= end {
+            return Ok(true);
+        }
+        if self.blocked_attempts > 0 {
+            // An earlier update may have finished unnoticed.
+            if let Update::Answered { request, .. } = sizes.look(*node, RememberedSize::update) {
+                sizes.await_update(*node, request, POLL_INTERVAL)?;
+            }
+            sizes.lower_without_lock(*node);
+        }
+        self.try_again(|| length > 0 && may_be_fault())
+    }
+
+    /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
+    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it.
+    fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
+        let Self { sizes, node, .. } = *self;
+        sizes.adjust_soon(node);
+        std::thread::sleep(Duration::from_millis(1));
+        let is_served = sizes.look(node, RememberedSize::is_held) || sizes.queue.has_write(node);
+        self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
+        if self.blocked_attempts < MAX_BLOCKED_ATTEMPTS {
+            pause().map(|()| false)
+        } else if may_be_one_folio(&self.bytes) && must_succeed() {
+            // Otherwise the kernel might take the end of a short answer for its size.
+            sizes.device.drop_attributes(node);
+            Ok(true)
+        } else {
+            Err(Errno::INTR)
+        }
+    }
+}

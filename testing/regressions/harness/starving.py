@@ -1,0 +1,55 @@
+"""Imitates a thread that has had its answer from a mount, and has had no core since."""
+
+import contextlib
+import os
+import re
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from .calls import attempt, in_process, in_thread
+from .files import PAGE, Mapping, libc, write_file
+from .lab import Lab
+
+
+@contextlib.contextmanager
+def starved_after(
+    lab: Lab, change: Callable[[], object], user: int | None = None, locked: Path | None = None
+) -> Iterator[None]:
+    """`change` has been answered, and /proc shows its thread as waiting for a core.
+
+    Such a thread would still have the inode lock. So that of `locked` is held too, which needs mount 2.
+    """
+    is_answered, tell = os.pipe()
+
+    def call() -> None:
+        with contextlib.suppress(PermissionError):
+            change()
+        os.write(tell, b"x")
+        threading.Event().wait()
+
+    lock = inode_lock_held(lab, os.open(locked, os.O_WRONLY)) if locked else contextlib.nullcontext()
+    caller = in_process(call, user=user)
+    assert attempt(os.read, is_answered, 1) == b"x"
+    status, shown = Path(f"/proc/{caller.pid}/status"), lab.scratch / "status"
+    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
+    caller.settle()
+    lab.run("mount", "--bind", shown, status)
+    with lock:
+        yield
+    lab.run("umount", "--lazy", status)
+
+
+@contextlib.contextmanager
+def inode_lock_held(lab: Lab, descriptor: int) -> Iterator[None]:
+    """A write waits for its buffer, which is in a frozen mount. It then fails, and has sent no request."""
+    write_file(lab.path(2, "buffer"), bytes(PAGE))
+    buffer = Mapping(os.open(lab.path(2, "buffer"), os.O_RDONLY), PAGE, writable=False)
+    os.truncate(lab.path(1, "buffer"), 0)
+    lab.signal(signal.SIGSTOP, "mount-2")
+    write = in_thread(libc.pwrite, descriptor, buffer.address, 1, 0).settle(0.2)
+    assert not write.has_ended()
+    yield
+    lab.signal(signal.SIGCONT, "mount-2")
+    assert write.result() == -1

@@ -1,0 +1,195 @@
+"""The size that the kernel remembers changes only when the mount means it to."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import itertools
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+import pytest
+from harness import (
+    MIB,
+    PAGE,
+    AsyncIo,
+    Lab,
+    Mapping,
+    attempt,
+    checked,
+    expect,
+    in_process,
+    in_thread,
+    libc,
+    read_file,
+    summary,
+    write_file,
+)
+from harness.starving import inode_lock_held
+
+OLD_SIZE, NEW_SIZE = PAGE + 904, 5 * PAGE
+GROWTH: dict[str, Callable[[int], object]] = {
+    "ftruncate": lambda file: os.ftruncate(file, NEW_SIZE),
+    "fallocate": lambda file: os.posix_fallocate(file, 0, NEW_SIZE),
+    "pwrite": lambda file: os.pwrite(file, b"x", NEW_SIZE - 1),
+}
+
+
+@contextlib.contextmanager
+def repeating(call: Callable[..., object], *arguments: object) -> Iterator[None]:
+    def repeat() -> None:
+        while not is_done.is_set():
+            call(*arguments)
+
+    is_done = threading.Event()
+    thread = in_thread(repeat)
+    yield
+    is_done.set()
+    thread.result()
+
+
+def sent(descriptor: int, offset: int, length: int) -> bytes:
+    """Unlike Python's `sendfile`, this does not hide an EINTR."""
+    reader, writer = os.pipe()
+    with open(reader, "rb") as pipe:
+        checked(libc.sendfile(writer, descriptor, ctypes.byref(ctypes.c_long(offset)), ctypes.c_long(length)))
+        os.close(writer)
+        return pipe.read()
+
+
+@pytest.mark.parametrize("has_stats", [False, True])
+def test_a_store_past_the_end_is_gone_after_growth(lab: Lab, has_stats: bool) -> None:
+    lab.up()
+    for (call, grow), turn in itertools.product(GROWTH.items(), range(10)):
+        here, there = lab.paths(f"{call}-{turn}")
+        write_file(here, b"a" * OLD_SIZE)
+        descriptor = os.open(here, os.O_RDWR)
+        mapping = Mapping(descriptor, NEW_SIZE)
+        mapping.store(OLD_SIZE - 4, b"keptpast")
+        with repeating(os.fstat, descriptor) if has_stats else contextlib.nullcontext():
+            grow(descriptor)
+        mapping.store(OLD_SIZE + 4, b"late")
+        mapping.sync()
+        found = read_file(there, OLD_SIZE - 4, 12)
+        expect(found == b"kept\0\0\0\0late", f"after {call}, the old end has {found}")
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_the_position_after_an_append_is_right_under_a_lock(lab: Lab, lock: Callable[..., None]) -> None:
+    lab.up()
+    files, size = [path.open("ab", buffering=0) for path in lab.paths("log")], 0
+    for turn, file in zip(range(100), itertools.cycle(files)):
+        lock(file, fcntl.LOCK_EX)
+        size += file.write(b"record %d\n" % turn)
+        expect(file.tell() == size, f"the position is {file.tell()}, and record {turn} ends at {size}")
+        if turn % 7 == 6:
+            size = file.truncate(3)
+        lock(file, fcntl.LOCK_UN)
+
+
+def test_without_a_lock_the_position_after_an_append_ignores_other_hosts(lab: Lab) -> None:
+    """A kernel limit: the reply to a write has no field for its offset."""
+    lab.up()
+    ours, theirs = (path.open("ab", buffering=0) for path in lab.paths("log"))
+    theirs.write(b"theirs")
+    ours.write(b"ours")
+    assert (ours.tell(), read_file(lab.path(1, "log"))) == (4, b"theirsours")
+
+
+def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_late(lab: Lab) -> None:
+    """Such a raise can make the kernel let an append go, which then looks like this write."""
+
+    def write_unseen(offset: int) -> object:
+        lab.signal(signal.SIGSTOP, "mount-0")
+        write = AsyncIo.write(ours, b"x", offset)
+        lab.signal(signal.SIGCONT, "mount-0")
+        return attempt(write.wait)
+
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, b"11")
+    ours = os.open(here, os.O_WRONLY | os.O_DIRECT)
+    write_file(there, b"22", 2)
+    with inode_lock_held(lab, ours):
+        os.fstat(ours)
+    os.pwrite(ours, b"33", 4)
+    time.sleep(2.1)
+    assert [write_unseen(3), getattr(write_unseen(2), "errno", None)] == [1, errno.EINTR]
+    assert read_file(there) == b"112x33"
+    assert (write_unseen(2), read_file(there)) == (1, b"11xx33")
+
+
+def test_sendfile_gives_no_zeros_and_no_error_beside_truncates_and_writes(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"a" * 10)
+    ours, theirs = os.open(here, os.O_RDWR), os.open(there, os.O_WRONLY)
+    with repeating(os.pwrite, ours, b"a", 1):
+        for size in [10, PAGE + 10, 3 * PAGE] * 25:
+            os.pwrite(theirs, b"a" * 6 * PAGE, 0)
+            os.ftruncate(theirs, size)
+            found = sent(ours, 0, 8 * PAGE)
+            expect(found == b"a" * size, f"of {size} bytes, sendfile gives {summary(found)}")
+
+
+@pytest.mark.parametrize("call", ["sendfile", "splice", "write"])
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_DIRECT])
+def test_no_write_gives_eintr_because_another_host_resizes_the_file(lab: Lab, call: str, flags: int) -> None:
+    def splice() -> int:
+        os.write(pipe[1], b"ours")
+        return libc.splice(pipe[0], None, ours, None, four, 0)
+
+    lab.up()
+    here, there = lab.paths("file")
+    source, pipe, four = os.memfd_create("source"), os.pipe(), ctypes.c_long(4)
+    os.pwrite(source, b"ours" * 30, 0)
+    ours, expected = os.open(here, flags | os.O_CREAT), b""
+    write = {
+        "sendfile": lambda: libc.sendfile(ours, source, None, four),
+        "splice": splice,
+        "write": lambda: libc.write(ours, b"ours", four),
+    }[call]
+    for turn in range(30):
+        size, offset = [0, 4 * turn + 9, 4 * turn][turn % 3], 4 * turn
+        os.truncate(there, size)
+        if turn % 5 == 4:
+            os.fstat(ours)
+        expect(write() == 4, f"{call} {turn} gives {os.strerror(ctypes.get_errno())}")
+        expected = expected[:size].ljust(max(size, offset), b"\0")
+        expected = expected[:offset] + b"ours" + expected[offset + 4 :]
+        expect(read_file(there) == expected, f"{call} {turn} has left {read_file(there)}")
+
+
+@pytest.mark.parametrize("has_appender", [False, True])
+def test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back(lab: Lab, has_appender: bool) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a" * MIB)
+    reader, copy = os.open(here, os.O_RDONLY), os.open(lab.path(0, "copy"), os.O_WRONLY | os.O_CREAT)
+    appender = os.open(here, os.O_WRONLY | os.O_APPEND if has_appender else os.O_RDONLY)
+    mapping, heal = Mapping(reader, PAGE, MIB, writable=False), os.pipe()
+    # A process that started later would close its copies of the descriptors, and that waits too.
+    healing = in_process(
+        lambda: (os.closerange(reader, appender + 1), os.read(heal[0], 1), lab.do("heal", "mount-0"))
+    ).settle()
+    lab.do("cut", "mount-0")
+    write_file(there, b"new", MIB)
+    calls = [
+        in_thread(lambda: len(sent(reader, MIB, 3))),
+        in_thread(lambda: AsyncIo.read(reader, 3, MIB).wait()),
+        in_thread(lambda: len(mapping.try_load(0, 3).strip(b"\0"))),
+        in_thread(os.copy_file_range, reader, copy, 3, MIB),
+    ]
+    if has_appender:
+        calls.append(in_thread(os.write, appender, b"end"))
+    time.sleep(1)
+    os.write(heal[1], b"x")
+    healing.result()
+    outcomes = [call.outcome(60) for call in calls]
+    expect(set(outcomes) == {3}, f"the calls give {outcomes}")
+    if has_appender:
+        expect(os.lseek(appender, 0, os.SEEK_CUR) == MIB + 6, "the append has taken the inflated size")
+    expect(os.lseek(reader, 0, os.SEEK_END) == os.stat(there).st_size, "the size stays inflated")
