@@ -152,6 +152,7 @@ that earlier entries use. These recur everywhere:
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on Linux 7.3, and a `chmod` that another host ignored |
 | [Unmarked appends](unmarked-appends.md) | The first defence against `RWF_APPEND` overwriting other hosts' records |
 | [Ambiguous writes and truncates](ambiguous-writes.md) | Its replacement, which also works in containers |
+| [Split calls](split-calls.md) | Keeping chunks atomic and appends whole when the kernel splits a call |
 | [Truncating opens](truncating-opens.md) | Why the kernel, and not the mount, truncates for `O_TRUNC` |
 | [Moved directories](moved-directories.md) | Avoiding `ESTALE` after another host moves a directory |
 | [Two winners of one rename](rename-races.md) | Making sure that only one host wins a contested rename |

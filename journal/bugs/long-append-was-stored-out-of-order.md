@@ -8,12 +8,7 @@
 
 **Cause.** The kernel sends all the parts of an asynchronous call at once, and threads of the mount serve them side by side. Each was put at the end of the file when its thread got there.
 
-**Fix.** A request that may be an append, and begins where a long unanswered one ends, waits for that one's answer (`mount/src/kernel/write_parts.rs`). The mount finds the parts in a visible caller's memory,
-by splitting the call as the kernel does. It so learns the call's length too, and [keeps it whole](long-calls-are-split.md) like a synchronous one.
-
-At first a part did not wait if its offset was a remembered size. That is common when two hosts that follow the size append records of equal length. Now it waits even then.
-
-**Cost.** A part that waits for 10 s while no earlier one is being written fails, with `EIO`, or with `EOPNOTSUPP` if its caller is hidden.
+**Fix.** The first part [gathers the others](../split-calls.md), and one thread writes them in order.
 
 **Test.** `test_a_long_asynchronous_append_to_a_shared_file_is_stored_in_order` and `test_each_part_of_a_long_vector_is_found_to_be_an_append` in `testing/regressions/test_inspected_callers.py`,
 and `test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size` there.

@@ -10,8 +10,8 @@ But the file had gained the first 16 MiB, or 16 MiB of zeros and the last part. 
 **Cause.** The kernel sends the call's parts at once, and the mount [checks each alone](../ambiguous-writes.md) against the size that the file had when the call began. If the remembered size is current, the part that
 is served first passes. It changes the size, so the other part is refused. Since descriptors with `O_RDWR` [follow the size](../followed-sizes.md), this no longer needs a `stat` first.
 
-**Fix.** Hidden callers are [refused from their first call](../one-kind-of-mount.md). The mount finds a visible caller's `io_submit`, and so refuses no part of it.
+**Fix.** Hidden callers are refused. For any other, the first part [gathers the rest](../split-calls.md) before anything is written, so the call is checked once, and is stored or refused as a whole.
+An earlier fix made each part wait for the one before it. That missed a part that the kernel sent late, after waiting for its pages.
 
-Earlier fixes made each part wait for the one before it, and read the remembered size to tell a late part from a new call. A `stat` in between defeated that.
-
-**Test.** `testing/regressions/test_mount_privileges.py`. For visible callers: `test_a_long_asynchronous_append_is_stored_whole_or_not_at_all` in `testing/regressions/test_inspected_callers.py`.
+**Test.** In `testing/regressions/test_inspected_callers.py`: `test_a_long_asynchronous_append_is_stored_whole_or_not_at_all`,
+`test_a_repeated_long_append_is_stored_whole_after_the_file_has_shrunk` and `test_another_host_cannot_cut_an_asynchronous_append_short`.

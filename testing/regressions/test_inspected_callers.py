@@ -27,7 +27,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -348,44 +347,31 @@ def test_a_write_after_one_that_is_known_to_be_no_append_does_not_give_eio(lab):
     expect(outcome == 4 or isinstance(outcome, InterruptedError), f"the second write gives {outcome!r}")
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "prompt",
-        *(
-            pytest.param(case, marks=known_issue("long-calls-are-split"))
-            for case in ("late", "late, and followed", "late, after a stat")
-        ),
-    ],
-)
-def test_an_append_that_another_host_cuts_short_does_not_give_eintr(lab, case):
+@pytest.mark.parametrize("case", ["prompt", "late", "late, and followed", "late, after a stat"])
+def test_another_host_cannot_cut_an_asynchronous_append_short(lab, case):
     lab.up(mounts=3)
     (here, there, _), is_late = lab.paths("log"), "late" in case
     descriptor = os.open(here, (os.O_RDWR if "followed" in case else os.O_WRONLY) | os.O_CREAT | os.O_DIRECT)
     theirs = os.open(there, os.O_WRONLY | os.O_APPEND)
     record = record_of_two_parts(lab, is_late)
-    # The first part waits for a follower, for longer than another host's append waits for the last part.
-    if "followed" not in case:
+    # Either the last part waits for its pages, or the first for a follower.
+    if not is_late:
         os.open(lab.path(2, "log"), os.O_RDONLY)
     lab.signal(signal.SIGSTOP, "mount-2", *["mount-0"] * (not is_late))
     ours = in_thread(lambda: AsyncIo(AsyncIo.WRITE, descriptor, record, 0, os.RWF_APPEND).wait())
     ours.settle()
     lab.signal(signal.SIGCONT, "mount-0")
-    wait_until(lambda: os.fstat(theirs).st_size > 0, "the first part is stored")
-    if "followed" in case:
-        wait_until(lambda: not calls_in_progress(lab, "mount-0"), "the first part has been answered")
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "the first part is being served")
+    wait_until(lambda: is_late or os.fstat(theirs).st_size > 0, "the first part is stored")
     appending = in_thread(os.write, theirs, b"theirs")
-    wait_until(lambda: os.fstat(theirs).st_size % MIB > 0, "the other host has appended")
+    # A recall used to wait for only 5 s.
+    assert appending.has_ended(30 if is_late else 6) or not is_late
     if "stat" in case:
         os.fstat(descriptor)
-    elif "followed" in case:
-        appending.result()
     lab.signal(signal.SIGCONT, "mount-2")
     outcome, _ = ours.outcome(), appending.result()
-    found = read_file(there)
-    is_whole = outcome == len(record) and found == record[:] + b"theirs"
-    is_cut = getattr(outcome, "errno", 0) == errno.EIO and found == record[: 16 * MIB] + b"theirs"
-    expect(is_whole or is_cut, f"{outcome!r} left {summary(found)}")
+    found, expected = read_file(there), b"theirs" + record[:] if is_late else record[:] + b"theirs"
+    expect((outcome, found) == (len(record), expected), f"{outcome!r} left {summary(found)}")
     os.pwritev(descriptor, [b"next"], 0, os.RWF_APPEND)
     expect(read_file(there) == found + b"next", "the next append is not at the end")
 
@@ -562,6 +548,22 @@ def write_through_ring(lab, descriptor, data, offset, flags, reused=None):
     return struct.unpack_from("8xi", queues, completions)[0]
 
 
+@pytest.mark.parametrize("mode", [0, os.O_DIRECT], ids=["buffered", "direct"])
+def test_a_split_append_through_a_ring_is_stored_whole_or_refused(lab, mode):
+    lab.up("--flag=mount=--max-request-kib=1024")
+    here, there = lab.paths("file")
+    near, far = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | mode) for path in (here, there))
+    records = [bytes([number]) * 3 * MIB for number in range(1, 9)]
+    appends = in_thread(lambda: {write_through_ring(lab, near, record, 0, 0) for record in records})
+    while not appends.has_ended():
+        os.write(far, b"\0")
+    outcomes, found = appends.result(), read_file(there)
+    is_whole = outcomes == {3 * MIB} and all(record in found for record in records)
+    # An older kernel gives such a write to a worker, which sends one part at a time.
+    is_refused = mode == 0 and outcomes == {-errno.EMSGSIZE} and not any(found)
+    expect(is_whole or is_refused, f"{outcomes} left {summary(found)}")
+
+
 def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_reused(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -711,18 +713,12 @@ def test_a_long_asynchronous_append_stays_whole_while_another_host_waits_to_appe
     ours = in_thread(lambda: AsyncIo.write(descriptor, record, 0, os.RWF_APPEND).wait()).settle()
     lab.signal(signal.SIGCONT, "mount-0")
     wait_until(lambda: os.fstat(theirs).st_size > 0, "the first part is stored")
-    began = time.monotonic()
     appending = in_thread(os.write, theirs, b"theirs")
     appending.has_ended(0.5)
     lab.signal(signal.SIGCONT, "mount-2")
     outcome, _ = ours.outcome(), appending.result()
-    # Another host waits for only 5 s.
-    is_excused = time.monotonic() - began > 5 and getattr(outcome, "errno", 0) == errno.EIO
     found = read_file(there)
-    expect(
-        is_excused or (outcome, found) == (len(record), record + b"theirs"),
-        f"{outcome!r} left {summary(found)}",
-    )
+    expect((outcome, found) == (len(record), record + b"theirs"), f"{outcome!r} left {summary(found)}")
 
 
 def test_a_repeated_long_append_is_stored_whole_after_the_file_has_shrunk(lab):

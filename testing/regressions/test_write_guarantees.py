@@ -378,22 +378,12 @@ def expect_whole_appends(large_path, small_path, length, append=os.write, flags=
     expect(not split, f"another host's records lie inside the appends {split}")
 
 
-def mount_with_short_requests(lab):
-    """A mount with the request size of kernels before Linux 6.13, or `None` if it refuses to start."""
-    (point := lab.scratch / "short").mkdir()
-    cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
-    mount = lab.spawn(lab.binary, "mount", *cluster, "--max-request-kib=1024", "--cache-mib=64", point)
-    wait_until(lambda: point.is_mount() or mount.has_ended(), "the mount starts or refuses")
-    assert point.is_mount() or "request" in mount.output(), mount.output()
-    return point if point.is_mount() else None
-
-
 def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
     lab.up()
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
 
 
-def test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones(lab):
+def test_long_appends_stay_whole_however_long_another_host_waits(lab):
     lab.up()
     large_path, small_path = lab.paths("log")
     large, length = os.open(large_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC), 44 * MIB
@@ -402,14 +392,14 @@ def test_a_long_append_that_outlasts_a_recall_does_not_split_the_later_ones(lab)
     lab.each("pause", *lab.servers())
     appends = in_thread(lambda: [os.write(large, bytes([number]) * length) for number in range(1, 5)])
     assert not appends.has_ended(1)
-    # A recall waits for 5 s.
+    # A recall used to wait for only 5 s.
     assert not in_thread(os.write, small, b"\0").has_ended(6)
     lab.each("resume", *lab.servers())
     while not appends.has_ended():
         os.write(small, b"\0")
     assert appends.result() == [length] * 4
     log = read_file(small_path)
-    split = [number for number in range(2, 5) if log.rindex(number) - log.index(number) >= length]
+    split = [number for number in range(1, 5) if log.rindex(number) - log.index(number) >= length]
     expect(not split, f"another host's records lie inside the appends {split}")
 
 
@@ -428,7 +418,6 @@ def test_an_append_that_just_fills_a_request_lets_other_hosts_go_on(lab):
     expect(attempt(os.write, small, b"x", seconds=30) == 1, "the append waits for a part that does not come")
 
 
-@known_issue("long-calls-are-split", sometimes=True)
 def test_an_overwrite_of_20_mib_changes_each_chunk_at_once(lab):
     lab.up()
     write_file(lab.path(0, "file"), bytes(24 * MIB))
@@ -438,24 +427,6 @@ def test_an_overwrite_of_20_mib_changes_each_chunk_at_once(lab):
     while not writes.has_ended():
         values = set(os.pread(reader, 2, 18 * MIB - 1))
         expect(len(values) == 1, f"one read of one chunk mixes the writes {values}")
-
-
-def test_a_mount_with_short_requests_keeps_appends_whole_or_refuses_to_start(lab):
-    lab.up(mounts=1)
-    if point := mount_with_short_requests(lab):
-        expect_whole_appends(point / "log", lab.path(0, "log"), 3 * MIB)
-
-
-def test_a_mount_with_short_requests_writes_a_chunk_whole_or_refuses_to_start(lab):
-    lab.up(mounts=1)
-    if point := mount_with_short_requests(lab):
-        write_file(point / "chunk", bytes(CHUNK))
-        writer, reader = os.open(point / "chunk", os.O_WRONLY), os.open(lab.path(0, "chunk"), os.O_RDONLY)
-        writes = in_thread(lambda: [os.pwrite(writer, bytes([value]) * CHUNK, 0) for value in range(100)])
-        while not writes.has_ended():
-            values = set(os.pread(reader, CHUNK, 0)[::PAGE])
-            expect(len(values) == 1, f"one read of one chunk mixes the writes {values}")
-        writes.result()
 
 
 def test_tar_on_another_host_archives_what_was_written_into_a_hole(lab):

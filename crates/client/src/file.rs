@@ -201,7 +201,6 @@ impl Client {
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
         state.execution.closing_writers -= u32::from(file.options.write);
-        state.long_appends.advance(handle, u64::MAX);
         self.core.inodes.watch(&file.inode, &state);
         outcome
     }

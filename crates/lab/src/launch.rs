@@ -82,10 +82,6 @@ fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
     if !is_given("--cache-mib") {
         command.arg(format!("--cache-mib={}", mount_cache_mib(plan)));
     }
-    // A lab must start on any kernel. Whoever imitates an older one should meet what its users do.
-    if !is_given("--max-request-kib") {
-        command.env("CATENA_ALLOW_SPLIT_CALLS", "true");
-    }
     // Not flags, which older releases would refuse.
     command.env("CATENA_SYNCFS", plan.syncfs.to_string());
     command.env("CATENA_MOUNT_PID_FILE", lab.directory.pid_file(node));

@@ -69,6 +69,8 @@ pub struct Call<'calls> {
     pub must_not_wait: bool,
     /// Shows others that a forced reply has not been sent yet.
     pub forcing: Option<Arc<()>>,
+    /// It is in the [queue](crate::split::queue) of requests that may be parts of a split call.
+    pub may_be_part: bool,
     /// It is an `fsync` of this handle.
     pub synced: Option<Handle>,
 }
@@ -98,6 +100,7 @@ impl Calls {
             interrupt,
             must_not_wait: suspended_by.is_some(),
             forcing: None,
+            may_be_part: false,
             synced: None,
         })
     }

@@ -27,6 +27,7 @@ mod root;
 mod serving;
 pub mod snapshots;
 mod spin;
+mod split;
 mod supervisor;
 mod workers;
 
@@ -74,19 +75,14 @@ pub struct Config {
     /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub mapping_copies_mib: u32,
-    /// Mount even if the kernel splits large reads and writes, as it does before Linux 6.13. A reader can then see
-    /// half of a write of over 1 MiB, and such appends can interleave
-    // Lets a host mount although its kernel splits calls; the gain was not measured. Off because, with the
-    // request size of kernels before Linux 6.13, 20 appends of 3 MiB were stored in 49 pieces, and half of
-    // the reads of one chunk mixed two writes. Turn it on only if the mount refuses to start without it, and
-    // the host's jobs can accept that. See journal/bugs/long-calls-are-split.md.
-    #[arg(long, env = "CATENA_ALLOW_SPLIT_CALLS")]
+    /// Has no effect. A running mount that was started with it passes it on when it is upgraded
+    #[arg(long, hide = true)]
     pub allow_split_calls: bool,
     /// Have the kernel split reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
-    /// It needs --allow-split-calls. For testing
+    /// For testing
     // Shows how an older kernel behaves; no gain in speed was found. At 1024, mixed training reads gave 5.70
     // to 6.04 GiB/s against 5.77 to 6.59 without it (three runs, 32 cores; journal/host-cache.md). Off
-    // because split calls are not atomic (journal/bugs/long-calls-are-split.md). Set it only in tests.
+    // because joining split calls takes time (journal/split-calls.md). Set it only in tests.
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
     pub max_request_kib: Option<u32>,
     /// Keep the ID of the serving process in this file. It changes with each restart and `catena remount`
@@ -120,8 +116,10 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
         Ok(role) => serving::run(config, settings.into(), &role),
         Err(_) if std::env::var_os(STAGE_VARIABLE).is_some() => supervisor::succeed(|| on_ready(true)),
         Err(_) => {
-            if !config.allow_split_calls {
-                fuse::check_calls_stay_whole(request_bytes(config.max_request_kib))?;
+            if config.allow_split_calls {
+                tracing::warn!(
+                    "`allow-split-calls` has no effect, because the mount joins split calls; remove it from /etc/fstab and catena.toml"
+                );
             }
             let syncfs = config.syncfs.unwrap_or(true);
             supervisor::run(&config.mount_point, config.pid_file, syncfs, settings, || on_ready(false))

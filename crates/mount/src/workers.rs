@@ -21,18 +21,19 @@ use catena_client::{Handle, InodeId};
 use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
+use zerocopy::IntoBytes;
 
 use crate::adapter::{Adapter, is_write_back};
-use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, opcode};
+use crate::calls::{Call, Calls};
+use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, WriteOut, opcode};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::{Device, Request, is_linux_at_least};
 use crate::gate::Gate;
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
-use crate::kernel::write_parts::PartOutcome;
 use crate::memory::{HeldRequest, Memory};
 use crate::serving::Event;
 use crate::spin::Spin;
+use crate::split::Part;
 
 pub const MAX_THREADS: usize = SLOT_COUNT;
 const MAX_RECEIVERS: usize = 6;
@@ -113,7 +114,8 @@ impl Workers {
         let asked = workers.clone();
         workers
             .adapter
-            .write_parts
+            .split
+            .queue
             .await_receivers
             .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
         let asked = workers.clone();
@@ -140,12 +142,19 @@ impl Workers {
         let attempt = self.gate.attempt();
         let has_no_waiters =
             poll(LOCK_SUSPEND_TIMEOUT + extension, || !self.calls.suspend(opcode::SETLKW, attempt));
+        let split = &self.adapter.split;
+        split.is_quiescing.store(true, SeqCst);
+        poll(limit + extension, || !split.delays_handover());
+        split.is_quiescing.store(false, SeqCst);
         let stopped_at = Instant::now();
         self.adapter.set_quiescing(true);
         let mut unblocked_at = stopped_at;
         while has_no_waiters && stopped_at.elapsed() < limit + extension && unblocked_at.elapsed() < limit {
             self.calls.suspend(opcode::READ, attempt);
             if self.gate.close() {
+                if split.delays_handover() {
+                    break;
+                }
                 return Ok(stopped_at);
             }
             std::thread::sleep(QUIESCE_POLL_INTERVAL);
@@ -205,19 +214,20 @@ impl Workers {
     fn work(self: &Arc<Self>, slot: &mut Slot) -> Result<()> {
         while self.await_request() {
             let mut buffer = self.memory.buffers.take()?;
+            let parts = &self.adapter.split.queue;
+            parts.expect(slot);
             let received = self.gate.receive(slot, |slot| self.device.receive(slot, &mut buffer));
             self.readers.fetch_sub(1, SeqCst);
             let Some(length) = received? else {
+                parts.receive(slot, None);
                 self.gate.end_serving(slot);
                 continue;
             };
             let request = Request::parse(&buffer[..length])?;
-            let header = request.header;
+            let (header, part) = (request.header, Part::of(&request));
             let _counted = self.adapter.sizes.queue.receive(header);
             self.note_release(&request);
-            if header.opcode == opcode::WRITE {
-                self.adapter.receive_write(Request { header, arguments: request.arguments.clone() });
-            }
+            let ticket = parts.receive(slot, Some(&request));
             let is_write_back = header.opcode == opcode::WRITE
                 && request.arguments.clone().take().is_ok_and(|write| is_write_back(&write));
             if is_write_back {
@@ -227,7 +237,8 @@ impl Workers {
             self.note_request(request);
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
-            self.finish_suspended(slot, self.serve(header, held));
+            self.finish_suspended(slot, self.serve(header, part, ticket.is_some(), held));
+            drop(ticket);
             if is_write_back {
                 self.adapter.write_backs.answer(header.unique);
             }
@@ -243,6 +254,7 @@ impl Workers {
             && let Ok(handle) = request.arguments.clone().take()
         {
             self.adapter.client.announce_release(Handle(handle));
+            self.adapter.split.release(handle);
         }
     }
 
@@ -272,7 +284,8 @@ impl Workers {
             self.fail_inherited(request);
             return None;
         };
-        self.serve(request.header, HeldRequest::Copied(bytes.to_vec()))
+        let ticket = Part::of(&request).map(|part| self.adapter.split.queue.add_later_part(part));
+        self.serve(request.header, None, ticket.is_some(), HeldRequest::Copied(bytes.to_vec()))
     }
 
     /// Answers a request that a dead process may have carried out, so that it takes effect at most once.
@@ -346,11 +359,21 @@ impl Workers {
     }
 
     /// If the request was suspended instead of answered, returns the attempt at a handover that did so.
-    fn serve(&self, header: InHeader, held: HeldRequest) -> Option<u64> {
+    fn serve(
+        &self,
+        header: InHeader,
+        part: Option<Part>,
+        may_be_part: bool,
+        mut held: HeldRequest,
+    ) -> Option<u64> {
         let Some(mut call) = self.calls.begin(header) else {
-            self.fail(header, Errno::NOTCONN);
+            self.device.reply(header.unique, Err(Errno::NOTCONN));
             return None;
         };
+        call.may_be_part = may_be_part;
+        if let Some(write) = part.filter(Part::is_write) {
+            held = self.join_write(write, held, &call)?;
+        }
         let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
             let mut request = Request::parse(bytes)?;
             if header.opcode == opcode::SETLKW
@@ -382,18 +405,27 @@ impl Workers {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => {
-                self.fail(header, errno);
+                self.device.reply(header.unique, Err(errno));
                 call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
             }
         }
         None
     }
 
-    fn fail(&self, header: InHeader, errno: Errno) {
-        if header.opcode == opcode::WRITE {
-            self.adapter.write_parts.answer(header.node, header.unique, PartOutcome::Failed(errno));
-        }
-        self.device.reply(header.unique, Err(errno));
+    /// Answers a write that is a part of a split call. Returns any other.
+    fn join_write(&self, write: Part, held: HeldRequest, call: &Call) -> Option<HeldRequest> {
+        let (held, unique) = (Arc::new(held), write.header.unique);
+        let reply = |size| self.device.reply(unique, Ok(&[WriteOut { size, _pad: 0 }.as_bytes()]));
+        let join = || self.adapter.join_write(write, &held, call, &self.memory, &reply);
+        let unserved = call.interrupt.guard(join).and_then(|is_served| match is_served {
+            true => Ok(None),
+            false => Arc::into_inner(held).map(Some).ok_or(Errno::IO),
+        });
+        unserved.unwrap_or_else(|errno| {
+            self.calls.metrics.failed(errno);
+            self.device.reply(unique, Err(errno));
+            None
+        })
     }
 
     fn stop_receiving(self: &Arc<Self>) {

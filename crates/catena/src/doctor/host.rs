@@ -33,12 +33,12 @@ impl Findings {
         match kernel_setting(PAGE_LIMIT).and_then(|pages| pages.parse::<usize>().ok()) {
             Some(pages) if pages < catena_mount::wanted_pages() && !may_raise => {
                 let cure = format!("sysctl fs.fuse.max_pages_limit={}", catena_mount::wanted_pages());
-                self.warning("kernel", format!("large calls are split, and are not atomic, so a mount needs allow-split-calls; have root run `{cure}`, outside any container"));
+                self.warning("kernel", format!("large calls are split, which makes them slower; have root run `{cure}`, outside any container"));
             }
             Some(_) => self.ok("kernel", format!("Linux {release} passes calls of 16 MiB whole")),
             None => self.warning(
                 "kernel",
-                format!("Linux {release} splits calls of 1 MiB or more, so they are slower and not atomic, and a mount needs allow-split-calls; with 6.13 it does not; {upgrade}"),
+                format!("Linux {release} splits calls of 1 MiB or more, which makes them slower; with 6.13 it does not; {upgrade}"),
             ),
         }
     }

@@ -27,7 +27,6 @@ impl Mount {
         fs::create_dir_all(&path).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_catena"));
         command.args(["mount", "--config=/dev/null", "--log-level=error"]).arg(&path).args(flags);
-        command.arg("--allow-split-calls");
         command.arg("--credentials").arg(lab.credentials(Role::Client));
         command.arg(format!("--managers={}", lab.plan().managers()[0]));
         let mut mount = Self { path, process: command.stderr(Stdio::piped()).spawn().unwrap() };

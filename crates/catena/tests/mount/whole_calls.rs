@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use catena_lab::Kind;
 
-use crate::{MIB, lab, lacks, open, process_status};
+use crate::{MIB, lab, open, process_status};
 
 const CHUNK_BYTES: usize = 4 * MIB;
 const CALL_BYTES: usize = 16 * MIB;
@@ -19,10 +19,6 @@ fn unaligned(space: &mut [u8]) -> &mut [u8] {
 #[test]
 fn the_longest_calls_from_unaligned_buffers_tear_no_chunk() {
     let (_lab, here, there) = lab();
-    let limit = fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").unwrap_or_default();
-    if lacks(limit.trim().parse().is_ok_and(|pages: u32| pages > 4096), "root and Linux 6.13") {
-        return;
-    }
     fs::write(&here, vec![0; CALL_BYTES]).unwrap();
     let (writer, reader) = (open(&here), open(&there));
     std::thread::scope(|scope| {

@@ -43,7 +43,7 @@ pub(crate) use appenders::Appenders;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
-pub use long_appends::AppendPart;
+pub use long_appends::LongAppend;
 pub(crate) use long_appends::{LongAppends, await_last_part};
 pub(crate) use merge::WriteBacks;
 pub use merge::{Merge, Rivals};
@@ -304,11 +304,8 @@ impl Core {
         }
         let outcome = self.attempt_until_written(state, &mut write);
         if is_part {
-            // The kernel sends no part after one that has failed.
-            state
-                .long_appends
-                .advance(file.handle, if outcome.is_ok() { bytes.len() as u64 } else { u64::MAX });
-            file.inode.changed.notify_all();
+            let size = state.attributes.size;
+            state.long_appends.record_step(size);
         }
         let offset = outcome.map_err(|error| {
             error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
@@ -449,6 +446,7 @@ impl Core {
             self.await_appends(inode, state)?;
             return Ok(None);
         }
+        state.long_appends.check_unbroken(write.file.handle, state.attributes.size)?;
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
         if state.would_expose_dirty_tail(range.end) {

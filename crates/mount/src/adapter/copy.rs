@@ -7,8 +7,9 @@ use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
 use crate::memory::Memory;
+use crate::split::Part;
+use crate::split::steps::{StepReader, steps};
 
-const COPY_STEP_BYTES: u64 = 4 << 20;
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MAX_COPY_BYTES: u64 = 256 << 20;
 
@@ -33,8 +34,14 @@ impl Adapter {
         }
         self.sizes.follow(InodeId(header.node), Handle(request.source));
         let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
-        while copied < wanted {
-            let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
+        // The source's chunks need not begin where the target's do.
+        let mut source = StepReader::new(
+            request.source_offset..request.source_offset.checked_add(wanted).ok_or(Errno::FBIG)?,
+        );
+        for step in
+            steps(request.target_offset..request.target_offset.checked_add(wanted).ok_or(Errno::FBIG)?)
+        {
+            let size = (step.end - step.start) as u32;
             let piece = TransferIn {
                 handle: request.source,
                 offset: request.source_offset + copied,
@@ -45,16 +52,18 @@ impl Adapter {
                 ..TransferIn::default()
             };
             self.write_back_aliases(node, &piece);
-            let step = self.read(node, header, piece, call, memory).and_then(|filled| {
-                let buffer = &filled.joined();
-                let write =
-                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
-                if buffer.is_empty() {
-                    Ok(0)
-                } else {
-                    call.interrupt.guard(write).errno().map(|()| buffer.len())
-                }
-            });
+            let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
+                |filled| {
+                    let buffer = &filled.joined();
+                    let write =
+                        || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                    if buffer.is_empty() {
+                        Ok(0)
+                    } else {
+                        call.interrupt.guard(write).errno().map(|()| buffer.len())
+                    }
+                },
+            );
             match step {
                 Ok(length) => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),

@@ -9,6 +9,8 @@ mod allocate;
 mod attributes;
 mod copy;
 mod immutable;
+mod joined_reads;
+mod joined_writes;
 mod locks;
 mod moves;
 mod names;
@@ -64,8 +66,8 @@ use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
-use crate::kernel::write_parts::WriteParts;
 use crate::memory::{Memory, ReadData};
+use crate::split::SplitCalls;
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
 /// That is what `EINTR` means, and it is the one error after which Python, Go, Rust and SQLite try again by themselves.
@@ -95,7 +97,7 @@ pub struct Adapter {
     kept_pages: KeptPages,
     own_files: OwnFiles,
     retrievals: Retrievals,
-    pub write_parts: WriteParts,
+    pub split: SplitCalls,
     lock_waiters: AtomicUsize,
     records: Records,
     pub sizes: Arc<Sizes>,
@@ -137,6 +139,7 @@ impl Adapter {
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
+            split: SplitCalls::restore(&device, &records)?,
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
             sizes: Sizes::start(client.clone(), files.clone(), device.clone())?,
             mover: Arc::new(Mover::new(client.clone(), files.nodes())),
@@ -161,7 +164,6 @@ impl Adapter {
             kept_pages: KeptPages::default(),
             own_files: OwnFiles::default(),
             retrievals: Retrievals::default(),
-            write_parts: WriteParts::default(),
             lock_waiters: AtomicUsize::new(0),
             records,
         };

@@ -1,6 +1,6 @@
 //! Serves `READ`. Those that fill the kernel's pages go on to [`page_reads`](super::page_reads).
 
-use catena_client::{Handle, InodeId, ReadKind};
+use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, Answer, ToErrno};
@@ -8,6 +8,7 @@ use crate::calls::Call;
 use crate::fuse::abi::{self, InHeader, TransferIn};
 use crate::fuse::caller_memory::CallerMemory;
 use crate::memory::{Memory, ReadData};
+use crate::split::Part;
 
 impl Adapter {
     pub(super) fn answer_read(
@@ -25,7 +26,7 @@ impl Adapter {
         self.sizes.follow(InodeId(header.node), Handle(request.handle));
         self.write_back_aliases(node, &request);
         let mut listed = self.files.read_buffers.begin(header);
-        let filled = self.read(node, header, request, call, memory)?;
+        let filled = self.read_part(Part { header, transfer: request }, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
         let find = move || CallerMemory::new(header.pid).mapped_buffer(header.node, bytes);
         if !listed.may_reply(|| self.inspections.run(header, find)) {
@@ -41,7 +42,7 @@ impl Adapter {
         self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
     }
 
-    pub(super) fn read(
+    fn read(
         &self,
         node: u64,
         header: InHeader,
@@ -51,17 +52,10 @@ impl Adapter {
     ) -> Result<ReadData> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
         let interrupt = call.interrupt.clone();
-        let mut read = |read_kind| {
+        let read = |read_kind| {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
             memory.read(length, call, fill)
         };
-        if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
-            return read(if request.flags & libc::O_DIRECT == 0 {
-                ReadKind::Buffered
-            } else {
-                ReadKind::Direct
-            });
-        }
         self.read_pages(node, header, request, interrupt, read)
     }
 }

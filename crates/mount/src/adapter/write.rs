@@ -1,36 +1,29 @@
 //! Serves `WRITE`. [`crate::kernel::refusals`] decides where its bytes go.
 
 use std::cell::{Cell, LazyCell};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use catena_client::{AppendPart, Handle, InodeId, KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
+use catena_client::{Handle, InodeId, KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
 use catena_types::xxh3::xxh3_64;
 use rustix::io::{Errno, Result};
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
-use crate::fuse::Request;
 use crate::fuse::abi::{self, InHeader, TransferIn};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::refusals::{Place, Repetition, WriteId, decide};
 use crate::kernel::write_kind::Received;
-use crate::kernel::write_parts::PartOutcome;
+use crate::split::Part;
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
 const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
-/// No request is received during a handover, or while the receivers wait for memory.
-const MAX_WAIT_FOR_QUEUE: Duration = Duration::from_secs(1);
+
+/// Whether a write is a step of a split call, and if so its kind, if that is known already.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Joined {
+    No,
+    Yes(Option<WriteKind>),
+}
 
 impl Adapter {
-    /// Call for each `WRITE` as soon as it has been received. If it fails, tell [`Self::write_parts`].
-    pub fn receive_write(&self, Request { header, mut arguments }: Request) {
-        if let Some(write) = arguments.take().ok().filter(|write| !is_write_back(write)) {
-            let bytes = write.offset..write.offset.saturating_add(write.size.into());
-            let may_go_on = u64::from(write.size) >= self.device.min_part_bytes();
-            self.write_parts.receive(header.node, header.unique, bytes, may_go_on);
-        }
-    }
-
     /// Calls `reply` if it succeeds. It may do so early, which lets the writer go on while its bytes are copied.
     pub(super) fn write(
         &self,
@@ -41,29 +34,38 @@ impl Adapter {
         zero_copy: Option<&ZeroCopyBuffer>,
         reply: &dyn Fn(),
     ) -> Result<()> {
-        let (inode, end) = (InodeId(header.node), request.offset.saturating_add(request.size.into()));
         if is_write_back(&request) {
             let write_back = || self.write_back(node, Handle(request.handle), request.offset, bytes);
             return self.files.count_write_back(node, write_back).map(|()| reply());
         }
+        self.write_joined(node, &Part { header, transfer: request }, bytes, zero_copy, Joined::No, reply)
+    }
+
+    /// As [`Self::write`], for a program's bytes that may have come in several requests.
+    pub(super) fn write_joined(
+        &self,
+        node: u64,
+        part: &Part,
+        bytes: &[u8],
+        zero_copy: Option<&ZeroCopyBuffer>,
+        joined: Joined,
+        reply: &dyn Fn(),
+    ) -> Result<()> {
+        let Part { header, transfer: request } = *part;
+        let (inode, end) = (InodeId(header.node), part.bytes().end);
         let begun = self.sizes.past_barrier(node, std::time::Duration::MAX, |it| {
             (it.begin_write(header.unique, end), it.may_have_been(request.offset, header.unique))
         });
         let (caller_waits, is_at_size) = begun?.ok_or(Errno::STALE)?;
-        let may_go_on = u64::from(request.size) >= self.device.min_part_bytes();
-        let write = Received {
-            header,
-            request,
-            bytes,
-            caller_waits,
-            may_go_on,
-            max_pages: self.device.max_request_pages(),
-        };
-        let (may_be_append, is_answered) = (is_at_size || write.has_o_append(), Cell::new(false));
+        let write =
+            Received { header, request, bytes, caller_waits, max_pages: self.device.max_request_pages() };
+        let (known_kind, is_answered) =
+            (if let Joined::Yes(kind) = joined { kind } else { None }, Cell::new(false));
+        let may_be_append =
+            known_kind.map_or(is_at_size || write.has_o_append(), |kind| kind != WriteKind::Offset);
         let answer = || {
             if !is_answered.replace(true) {
-                self.sizes.change(node, |it| it.end_write(header.unique, end, !may_go_on));
-                self.write_parts.answer(node, header.unique, PartOutcome::Written);
+                self.sizes.change(node, |it| it.end_write(header.unique, end, joined == Joined::No));
                 reply();
             }
         };
@@ -80,8 +82,10 @@ impl Adapter {
         };
         let changed = self.files.exposed_by(node, request.offset..if may_be_append { u64::MAX } else { end });
         self.files
-            .change_bytes(inode, node, changed, || self.store(node, write, may_be_append, options))
-            .map(|_long_append| answer())
+            .change_bytes(inode, node, changed, || {
+                self.store(node, write, may_be_append, known_kind, options)
+            })
+            .map(|()| answer())
             .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(header.unique)))
     }
 
@@ -90,8 +94,9 @@ impl Adapter {
         node: u64,
         write: Received,
         may_be_append: bool,
+        known_kind: Option<WriteKind>,
         options: WriteOptions,
-    ) -> Result<Option<Arc<()>>> {
+    ) -> Result<()> {
         let Received { header, request, bytes, .. } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         if offset > catena_types::MAX_FILE_BYTES {
@@ -100,15 +105,7 @@ impl Adapter {
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
-        let is_later_part = self.await_earlier_part(node, write)?;
-        let may_be_append = may_be_append || is_later_part;
-        let kind = LazyCell::new(|| {
-            match is_later_part && write.write_kind(&self.inspections) == WriteKind::Append {
-                true => WriteKind::Append,
-                false => self.classify(node, write),
-            }
-        });
-        let long_append = self.keep_parts_together(node, write, may_be_append)?;
+        let kind = LazyCell::new(|| known_kind.unwrap_or_else(|| self.classify(node, write)));
         let position =
             KernelOffset { offset, expected_size: may_be_append.then_some(offset), write_kind: &|| *kind };
         match self.client.write_for_kernel(handle, position, bytes, options).errno() {
@@ -118,7 +115,7 @@ impl Adapter {
         if options.ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
-        Ok(long_append)
+        Ok(())
     }
 
     /// Runs only if the kind makes a difference, since it may have to inspect the caller, and to ask the kernel for its size.
@@ -155,40 +152,34 @@ impl Adapter {
         self.sizes.move_past(node, id.offset, id.offset + write.bytes.len() as u64 + INVENTED_DISTANCE)
     }
 
-    /// Returns whether the write may continue a long one.
-    fn await_earlier_part(&self, node: u64, write: Received) -> Result<bool> {
-        let offset = write.request.offset;
-        let may_be_later = offset >= self.device.min_part_bytes();
-        let may_be_part = || write.write_kind(&self.inspections) == WriteKind::Append;
-        match self.write_parts.await_turn(node, write.header.unique, may_be_later, may_be_part) {
-            Some(PartOutcome::Failed(errno)) => Err(errno),
-            Some(PartOutcome::Written) => Ok(true),
-            None => Ok(may_be_later && self.sizes.look(node, |it| it.may_be(offset))),
-        }
+    pub(super) fn may_be_append(&self, node: u64, part: &Part) -> bool {
+        part.has_o_append()
+            || self.sizes.look(node, |it| it.may_have_been(part.transfer.offset, part.header.unique))
     }
 
-    fn keep_parts_together(
-        &self,
-        node: u64,
-        write: Received,
-        may_be_append: bool,
-    ) -> Result<Option<Arc<()>>> {
-        let Received { header, request, .. } = write;
-        let is_full = u64::from(request.size) >= self.device.full_part_bytes();
-        if !(if write.has_o_append() { write.may_go_on } else { is_full && may_be_append }) {
-            return Ok(None);
-        }
-        let part = AppendPart { thread: header.pid, bytes: request.size.into(), is_full };
-        let has_next_part = || write.has_o_append() || self.has_next_part(node, header);
-        let call_bytes =
-            || write.append_length(&self.inspections).or_else(|| (!has_next_part()).then_some(0));
-        self.client.keep_append_whole(Handle(request.handle), part, call_bytes).errno()
+    /// Whether the write begins at least a part's length past the kernel's size, as the later parts of an append do.
+    pub(super) fn may_continue_append(&self, node: u64, offset: u64) -> bool {
+        let is_part = |gap: u64| self.split.limits.may_go_on(gap.try_into().unwrap_or(u32::MAX));
+        is_part(offset) && self.sizes.look(node, |it| offset > it.highest() && is_part(offset - it.low()))
     }
 
-    fn has_next_part(&self, node: u64, header: InHeader) -> bool {
-        let deadline = Instant::now() + MAX_WAIT_FOR_QUEUE;
-        self.await_queue(InodeId(header.node), || Instant::now() < deadline);
-        self.write_parts.has_next_part(node, header.unique)
+    /// A write that ends past this extends the kernel's size, so its caller waits for the answer.
+    pub(super) fn highest_size(&self, node: u64) -> u64 {
+        self.sizes.look(node, |it| it.highest())
+    }
+
+    pub(super) fn is_seen_at_offset(&self, node: u64, part: &Part, bytes: &[u8]) -> bool {
+        self.received(node, part, bytes).write_kind(&self.inspections) == WriteKind::Offset
+    }
+
+    pub(super) fn classify_joined(&self, node: u64, part: &Part, bytes: &[u8]) -> WriteKind {
+        self.classify(node, self.received(node, part, bytes))
+    }
+
+    fn received<'bytes>(&self, node: u64, part: &Part, bytes: &'bytes [u8]) -> Received<'bytes> {
+        let (caller_waits, max_pages) =
+            (part.bytes().end > self.highest_size(node), self.device.max_request_pages());
+        Received { header: part.header, request: part.transfer, bytes, caller_waits, max_pages }
     }
 }
 

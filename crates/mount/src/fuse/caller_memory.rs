@@ -11,15 +11,13 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::MAX_DATA_BYTES;
 use super::caller::{self, SystemCall};
+use super::segments::Segments;
 
 const MAX_BLOCKS: u64 = 4096;
 /// The largest ring has 32,768 entries of 128 bytes.
 const MAX_RING_BYTES: u64 = 4 << 20;
 const MAX_RINGS: usize = 1024;
-/// The longest write that Linux makes has fewer, unless its segments are tiny.
-const MAX_REQUESTS: usize = 4096;
 /// A longer line of `/proc/PID/maps` loses the end of its path.
 const MAX_LINE_BYTES: u64 = 16 << 10;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
@@ -58,14 +56,18 @@ struct ControlBlock {
 }
 
 impl ControlBlock {
+    const READ: u16 = 0;
     const WRITE: u16 = 1;
+    const READ_VECTOR: u16 = 7;
     const WRITE_VECTOR: u16 = 8;
 
-    fn write(self) -> Option<CallerWrite> {
+    fn transfer(self, is_write: bool) -> Option<CallerWrite> {
         let Self { flags, descriptor, address, length, offset, .. } = self;
-        let source = match self.opcode {
-            Self::WRITE => Source::Buffer { address, length },
-            Self::WRITE_VECTOR => Source::Vector { address, count: length },
+        let source = match (self.opcode, is_write) {
+            (Self::READ, false) | (Self::WRITE, true) => Source::Buffer { address, length },
+            (Self::READ_VECTOR, false) | (Self::WRITE_VECTOR, true) => {
+                Source::Vector { address, count: length }
+            }
             _ => return None,
         };
         Some(CallerWrite { descriptor: Some(descriptor), offset: Some(offset), flags, source })
@@ -131,9 +133,19 @@ impl CallerMemory {
 
     /// The writes of a call to `io_submit` that has not returned.
     pub fn submitted(&self, list_address: u64, count: u64) -> io::Result<Vec<CallerWrite>> {
+        self.submitted_transfers(list_address, count, true)
+    }
+
+    /// The same, for its reads unless `is_write`.
+    pub fn submitted_transfers(
+        &self,
+        list_address: u64,
+        count: u64,
+        is_write: bool,
+    ) -> io::Result<Vec<CallerWrite>> {
         let mut writes = Vec::new();
         for address in self.array::<usize>(list_address, count.min(MAX_BLOCKS))? {
-            writes.extend(self.array::<ControlBlock>(address as u64, 1)?[0].write());
+            writes.extend(self.array::<ControlBlock>(address as u64, 1)?[0].transfer(is_write));
         }
         Ok(writes)
     }
@@ -185,27 +197,9 @@ impl CallerMemory {
         outcome
     }
 
-    /// The bytes of `write` that each of its requests holds. The kernel ends one at `max_pages` pages or
-    /// [`MAX_DATA_BYTES`].
-    pub fn requests(&self, write: &CallerWrite, max_pages: usize) -> Vec<Range<u64>> {
-        let (page, max_pages, max_bytes) = (page_size() as u64, max_pages as u64, MAX_DATA_BYTES as u64);
-        let (mut requests, mut current, mut pages) = (Vec::new(), 0..0, 0);
-        for [mut address, mut length] in self.parts(write.source).unwrap_or_default() {
-            while length > 0 && requests.len() < MAX_REQUESTS {
-                let room = ((max_pages - pages) * page - address % page)
-                    .min(current.start + max_bytes - current.end);
-                let taken = length.min(room);
-                pages += (address % page + taken).div_ceil(page);
-                (address, length, current.end) =
-                    (address.wrapping_add(taken), length - taken, current.end + taken);
-                if pages == max_pages || current.end - current.start == max_bytes {
-                    requests.push(current.clone());
-                    (current.start, pages) = (current.end, 0);
-                }
-            }
-        }
-        requests.extend((!current.is_empty()).then_some(current));
-        requests
+    /// The buffers of a call.
+    pub fn segments(&self, source: Source) -> io::Result<Segments> {
+        self.parts(source).map(|parts| Segments::new(self.thread, parts))
     }
 
     pub fn is_to(&self, write: &CallerWrite, inode: u64) -> bool {

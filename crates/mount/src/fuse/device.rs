@@ -17,10 +17,13 @@ use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, RetrieveOut, S
 use super::slots::Slot;
 use super::{Request, reply_memory};
 
-/// The longest read or write that arrives whole, and so is atomic in each chunk.
+/// The most data that one request holds.
 pub const MAX_DATA_BYTES: usize = 16 << 20;
 /// The kernel refuses to hand any request to a reader that has less room than this.
 pub const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 4096;
+
+/// The pages that a call can fill only in part: both ends of each segment of a vector.
+pub const MAX_PARTIAL_PAGES: usize = 2 * libc::UIO_MAXIOV as usize;
 
 const PAGE_LIMIT_SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
 /// The limit on kernels that have no such setting, and on those that cannot even negotiate.
@@ -150,19 +153,8 @@ impl Device {
         Ok(Self::inherit(std::fs::File::open("/dev/null")?.into(), negotiated))
     }
 
-    /// When the kernel splits a write into several requests, all but the last are at least this long. Half is
-    /// allowed for the pages that the segments of a vector fill only in part.
-    pub fn min_part_bytes(&self) -> u64 {
-        (self.negotiated.max_request_pages / 2 * page_size()) as u64
-    }
-
     pub fn max_request_pages(&self) -> usize {
         self.negotiated.max_request_pages
-    }
-
-    /// The least that a request holds when the kernel has filled it from a single buffer.
-    pub fn full_part_bytes(&self) -> u64 {
-        (self.negotiated.max_request_pages.saturating_sub(1) * page_size()) as u64
     }
 
     /// Waits for a request, and returns its length. Its start is left in `slot` as well as in `buffer`. Returns `None` if
@@ -312,10 +304,9 @@ pub fn is_linux_at_least(version: (u32, u32)) -> bool {
     numbers.next().zip(numbers.next()) >= Some(version)
 }
 
-/// The `fs.fuse.max_pages_limit` at which a 16 MiB read or write arrives as one request. A buffer that does not start
-/// on a page boundary touches one page more than its length fills.
+/// The `fs.fuse.max_pages_limit` at which any read or write of 16 MiB arrives as one request.
 pub fn wanted_pages() -> usize {
-    MAX_DATA_BYTES / page_size() + 1
+    MAX_DATA_BYTES / page_size() + MAX_PARTIAL_PAGES
 }
 
 /// Returns how many pages a request of the next mount may have, having raised that if it is allowed.
@@ -327,25 +318,4 @@ pub(super) fn raise_page_limit() -> usize {
         }
         limit => limit.unwrap_or(FIXED_PAGE_LIMIT),
     }
-}
-
-/// Fails if the kernel would split a call of 16 MiB into several requests, between which other hosts' calls can come.
-pub fn check_calls_stay_whole(max_request_bytes: usize) -> anyhow::Result<()> {
-    let pages = raise_page_limit().min(max_request_bytes / page_size());
-    ensure!(
-        pages >= wanted_pages(),
-        "{}. To accept that instead, pass --allow-split-calls",
-        describe_split_calls(pages)
-    );
-    Ok(())
-}
-
-fn describe_split_calls(pages: usize) -> String {
-    format!(
-        "the kernel would split a read or a write of over {} KiB into several requests, so a reader could see half of a \
-         write, and appends could interleave. To prevent that, run `sysctl fs.fuse.max_pages_limit={}` as root (Linux \
-         6.13 or later), and mount again",
-        pages.saturating_sub(1) * page_size() / 1024,
-        wanted_pages()
-    )
 }

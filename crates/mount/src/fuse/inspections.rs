@@ -75,6 +75,31 @@ impl Inspections {
         outcome.flatten()
     }
 
+    /// As [`Self::run`], for work that a call needs in any case, such as copying its bytes. It goes on for as long as
+    /// `may_wait` says so, which is asked once it is slow, or must wait for its turn.
+    pub fn run_while<T: Send + 'static>(
+        &self,
+        request: InHeader,
+        work: impl FnOnce() -> T + Send + 'static,
+        may_wait: impl Fn() -> bool,
+    ) -> Option<T> {
+        const MAX_TRIES: usize = 3000;
+        let may_retry = || {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            may_wait()
+        };
+        let inspection = (0..MAX_TRIES)
+            .take_while(|&tries| tries == 0 || may_retry())
+            .find_map(|_| self.begin(request.uid))?;
+        let unfinished = inspection.clone();
+        let outcome = with_extensible_deadline(
+            move || (work(), drop(unfinished)).0,
+            |_| may_wait() && self.prolong(&inspection),
+        );
+        inspection.is_overdue.store(outcome.is_none(), Relaxed);
+        outcome
+    }
+
     fn begin(&self, user: u32) -> Option<Arc<Inspection>> {
         let mut all = self.0.lock();
         all.retain(|inspection| inspection.strong_count() > 0);

@@ -18,6 +18,7 @@ mod read_ahead;
 pub mod reply_memory;
 mod request;
 mod retrievals;
+pub mod segments;
 #[allow(dead_code, reason = "nothing settles yet")]
 pub mod settle;
 pub mod slots;
@@ -26,8 +27,7 @@ mod thread_state;
 pub use block_mount::keep_answering_destroy;
 pub use deadline::{until_blocked, with_deadline, with_extensible_deadline};
 pub use device::{
-    Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, Negotiated, check_calls_stay_whole, is_linux_at_least,
-    wanted_pages,
+    Device, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, MAX_REQUEST_BYTES, Negotiated, is_linux_at_least, wanted_pages,
 };
 pub use inspections::Inspections;
 pub use mapped_nodes::{MappedNodes, drop_usable_pages};

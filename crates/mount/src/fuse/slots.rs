@@ -13,8 +13,10 @@ use std::os::fd::OwnedFd;
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::{Errno, pread};
+use zerocopy::IntoBytes;
 
 use super::abi::opcode::*;
+use super::abi::{InHeader, TransferIn};
 use super::{Device, Request, caller};
 
 /// One for each thread.
@@ -29,6 +31,25 @@ pub struct Slot {
     /// Its position in the file.
     pub index: usize,
     pub(super) bytes: &'static mut [u8],
+}
+
+/// Shows another thread the request that the kernel is putting into a slot.
+pub struct SlotWatch {
+    pub index: usize,
+    address: usize,
+    /// The number of the request that was in the slot before.
+    earlier: u64,
+}
+
+impl SlotWatch {
+    /// Gives `read` the start of a request that has come since the watch began. It may be incomplete, so it is only a hint.
+    pub fn new_request<T>(&self, read: impl FnOnce(&Request) -> Option<T>) -> Option<T> {
+        const BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
+        // SAFETY: a slot is aligned and stays mapped, and only the kernel writes to it while it is watched.
+        let start =
+            unsafe { std::ptr::with_exposed_provenance::<[u64; BYTES / 8]>(self.address).read_volatile() };
+        read(&Request::parse(start.as_bytes()).ok().filter(|request| request.header.unique != self.earlier)?)
+    }
 }
 
 pub fn create_file() -> io::Result<OwnedFd> {
@@ -83,6 +104,11 @@ fn changes_nothing(opcode: u32) -> bool {
 }
 
 impl Slot {
+    pub fn watch(&self) -> SlotWatch {
+        let earlier = Request::parse(self.bytes).map_or(0, |request| request.header.unique);
+        SlotWatch { index: self.index, address: self.bytes.as_ptr().expose_provenance(), earlier }
+    }
+
     /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].
     pub fn reclaim(&self, device: &Device) -> Option<Request<'_>> {
         let request = Request::parse(self.bytes).ok()?;

@@ -26,4 +26,3 @@ mod tests;
 pub(crate) mod windows;
 pub(crate) mod write_backs;
 pub(crate) mod write_kind;
-pub(crate) mod write_parts;

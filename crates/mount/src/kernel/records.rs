@@ -27,6 +27,7 @@ pub const FAILED_WRITE: Kind = Kind(40);
 pub const PAGE_HASHES: Kind = Kind(24);
 pub const RECENT_PAGE_COPIES: Kind = Kind(39);
 pub const READ_AHEAD_SETTING: Kind = Kind(26);
+pub const SPLIT_CALL: Kind = Kind(50);
 /// The remaining kinds are written only for a planned handover.
 pub const PAGE_COPIES: Kind = Kind(30);
 pub const WATCH: Kind = Kind(31);

@@ -20,6 +20,7 @@ use crate::fuse::Inspections;
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::{CallerMemory, CallerWrite};
+use crate::split::steps::first_step;
 
 /// How often to look for the call of a thread that must be waiting, and yet seems to compute.
 const MAX_LOOKS: usize = 100;
@@ -41,8 +42,6 @@ pub struct Received<'request> {
     pub bytes: &'request [u8],
     /// The kernel is sure to keep the calling thread until this write is answered.
     pub caller_waits: bool,
-    /// The kernel may have split the caller's write after this request.
-    pub may_go_on: bool,
     /// The most pages of the caller's memory that one request holds.
     pub max_pages: usize,
 }
@@ -83,30 +82,8 @@ impl Received<'_> {
     }
 
     fn without_bytes(self) -> Received<'static> {
-        let Self { header, request, caller_waits, may_go_on, max_pages, .. } = self;
-        Received { header, request, bytes: &[], caller_waits, may_go_on, max_pages }
-    }
-
-    /// The length of the append that begins with this request, or 0 if the caller is making none. `None` if it cannot be
-    /// inspected.
-    pub fn append_length(self, inspections: &Inspections) -> Option<u64> {
-        let (Self { header, caller_waits, .. }, without_bytes) = (self, self.without_bytes());
-        let sample = self.bytes[..self.bytes.len().min(SAMPLE_BYTES)].to_vec();
-        inspections.run(header, move || {
-            let (call, memory) = (caller::system_call(header.pid)?, CallerMemory::new(header.pid));
-            let mut writes = without_bytes.queue(&memory, call, caller_waits);
-            writes.retain(|write| memory.holds(write, 0, &sample));
-            if let SystemCall::Write(write) = call
-                && !caller::is_io_uring_worker(header.pid)
-            {
-                writes = vec![write];
-            }
-            writes.retain(|write| without_bytes.is_append(write) && memory.is_to(write, header.node));
-            // A worker's entry may have been reused.
-            let if_none = (!caller::is_io_uring_worker(header.pid)).then_some(0);
-            // A length that is too large would make a recall wait for parts that never come.
-            writes.iter().map(|write| memory.length(write)).min().unwrap_or(if_none)
-        })
+        let Self { header, request, caller_waits, max_pages, .. } = self;
+        Received { header, request, bytes: &[], caller_waits, max_pages }
     }
 
     pub fn has_o_append(self) -> bool {
@@ -173,13 +150,18 @@ impl Received<'_> {
         is_synchronous.then_some(if is_append { WriteKind::Append } else { WriteKind::Offset })
     }
 
-    /// Whether this request is all of `write`, or one of the parts into which the kernel splits it.
+    /// Whether this request is all of `write`, one of the parts into which the kernel splits it, or its first step.
     fn is_part_of(self, memory: &CallerMemory, write: &CallerWrite) -> bool {
         let sample = &self.bytes[..self.bytes.len().min(SAMPLE_BYTES)];
-        memory.requests(write, self.max_pages).into_iter().any(|part| {
-            part.end - part.start == self.bytes.len() as u64
-                && [sample, self.bytes].into_iter().all(|bytes| memory.holds(write, part.start, bytes))
-        })
+        let Ok(segments) = memory.segments(write.source) else { return false };
+        segments
+            .requests(self.max_pages)
+            .into_iter()
+            .chain(first_step(self.request.offset, segments.length()))
+            .any(|part| {
+                part.end - part.start == self.bytes.len() as u64
+                    && [sample, self.bytes].into_iter().all(|bytes| memory.holds(write, part.start, bytes))
+            })
     }
 
     /// The thread is in a synchronous write. Unless `caller_waits`, this request may still be an asynchronous one that it

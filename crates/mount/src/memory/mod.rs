@@ -15,6 +15,7 @@ mod request_buffer;
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use catena_client::{Budget, Credit, ZeroCopyBuffer};
 use rustix::io::{Errno, Result};
 
 pub use self::request_buffer::RequestBuffer;
-use self::request_buffer::RequestBuffers;
+use self::request_buffer::{HEADER_BYTES, RequestBuffers};
 use crate::calls::{Call, ReadBudget};
 use crate::fuse::MAX_DATA_BYTES;
 
@@ -44,6 +45,7 @@ pub struct Memory {
     stalled_reads: Arc<Budget>,
     retries: Arc<Budget>,
     writes: Arc<Budget>,
+    joined_writes: Arc<Budget>,
 }
 
 /// The bytes of a request that has been received and not yet served.
@@ -53,8 +55,30 @@ pub enum HeldRequest {
     Spilled { file: File, length: usize },
 }
 
+impl HeldRequest {
+    /// For a write: some of its data, if that is still in the buffer that received it.
+    pub fn written_in_place(&self, range: Range<usize>) -> Option<ZeroCopyBuffer> {
+        let Self::InPlace { zero_copy, .. } = self else { return None };
+        let bytes = zero_copy.bytes.slice_ref(zero_copy.bytes.get(HEADER_BYTES..)?.get(range)?);
+        Some(ZeroCopyBuffer { bytes, memory_bytes: zero_copy.memory_bytes })
+    }
+
+    /// For a write: copies its data from `start` on.
+    pub fn copy_written(&self, start: usize, into: &mut [u8]) -> Result<()> {
+        let start = HEADER_BYTES + start;
+        let request = match self {
+            Self::Copied(bytes) => &bytes[..],
+            Self::InPlace { zero_copy, .. } => &zero_copy.bytes,
+            Self::Spilled { file, .. } => {
+                return file.read_exact_at(into, start as u64).map_err(|_| Errno::IO);
+            }
+        };
+        request.get(start..start + into.len()).map(|bytes| into.copy_from_slice(bytes)).ok_or(Errno::INVAL)
+    }
+}
+
 impl Memory {
-    /// Reads and writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
+    /// Reads, writes and joined writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
             buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
@@ -62,7 +86,13 @@ impl Memory {
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             retries: Budget::timed(MAX_DATA_BYTES.next_power_of_two()),
             writes: Budget::new(bytes / 2),
+            joined_writes: Budget::new(bytes / 2),
         }
+    }
+
+    /// Memory in which to join the parts of a write. Later parts can hold all of the other writes' budget until they are joined.
+    pub fn take_for_joining(&self, bytes: usize, call: &Call) -> Result<Credit> {
+        self.joined_writes.take_with(bytes.next_power_of_two(), |_| check_interrupt(call))
     }
 
     /// Keeps the first `length` bytes of `buffer`. Waits only if no temporary file can be written.
@@ -184,6 +214,10 @@ pub struct ReadData {
 }
 
 impl ReadData {
+    pub fn uncharged(parts: Vec<Bytes>) -> Self {
+        Self { parts, _credit: None }
+    }
+
     pub fn length(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }

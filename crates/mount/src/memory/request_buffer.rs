@@ -16,7 +16,7 @@ use rustix::io::{Errno, Result};
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::{MAX_DATA_BYTES, MAX_REQUEST_BYTES};
 
-const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
+pub(super) const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// The pool of idle buffers, bounded by their resident memory.

@@ -1,0 +1,76 @@
+//! The buffers of a caller's read or write: how the kernel divides them among requests, and what they hold.
+
+use std::ops::Range;
+
+use rustix::io::{Errno, Result};
+use rustix::param::page_size;
+
+use super::MAX_DATA_BYTES;
+
+/// Addresses and lengths in a caller's memory. The caller controls them, so none is trusted.
+pub struct Segments {
+    thread: u32,
+    segments: Vec<[u64; 2]>,
+}
+
+impl Segments {
+    pub(super) fn new(thread: u32, segments: Vec<[u64; 2]>) -> Self {
+        let mut all = Self { thread, segments };
+        // The kernel's `MAX_RW_COUNT`.
+        all.truncate(i32::MAX as u64 & !(page_size() as u64 - 1));
+        all
+    }
+
+    pub fn truncate(&mut self, mut bytes: u64) {
+        for [_, length] in &mut self.segments {
+            *length = bytes.min(*length);
+            bytes -= *length;
+        }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.segments.iter().map(|[_, length]| length).sum()
+    }
+
+    /// The bytes that each of the call's requests holds. The kernel ends one at `max_pages` pages or [`MAX_DATA_BYTES`].
+    pub fn requests(&self, max_pages: usize) -> Vec<Range<u64>> {
+        let (page, max_pages, max_bytes) = (page_size() as u64, max_pages as u64, MAX_DATA_BYTES as u64);
+        let (mut requests, mut current, mut pages) = (Vec::new(), 0..0, 0);
+        for &[mut address, mut length] in &self.segments {
+            while length > 0 {
+                let room = ((max_pages - pages) * page - address % page)
+                    .min(current.start + max_bytes - current.end);
+                let taken = length.min(room);
+                pages += (address % page + taken).div_ceil(page);
+                (address, length, current.end) =
+                    (address.wrapping_add(taken), length - taken, current.end + taken);
+                if pages == max_pages || current.end - current.start == max_bytes {
+                    requests.push(current.clone());
+                    (current.start, pages) = (current.end, 0);
+                }
+            }
+        }
+        requests.extend((!current.is_empty()).then_some(current));
+        requests
+    }
+
+    /// Copies the bytes after the first `skipped`, up to the first address that the caller could not read itself. This waits
+    /// for the caller's pages, so call it only in an inspection.
+    pub fn copy(&self, mut skipped: u64, into: &mut [u8]) -> Result<usize> {
+        let remote = Vec::from_iter(self.segments.iter().filter_map(|&[address, length]| {
+            let start = skipped.min(length);
+            skipped -= start;
+            let iov_base = std::ptr::without_provenance_mut(address.wrapping_add(start) as usize);
+            (start < length).then_some(libc::iovec { iov_base, iov_len: (length - start) as usize })
+        }));
+        let local = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
+        // SAFETY: the kernel writes only to `into`, and checks the other addresses.
+        let copied = unsafe {
+            libc::process_vm_readv(self.thread as i32, &local, 1, remote.as_ptr(), remote.len() as _, 0)
+        };
+        usize::try_from(copied).or_else(|_| match std::io::Error::last_os_error().raw_os_error() {
+            Some(libc::EFAULT) => Ok(0),
+            _ => Err(Errno::IO),
+        })
+    }
+}

@@ -1,0 +1,157 @@
+//! Calls that the kernel splits into several requests, or *parts*.
+//!
+//! A request holds at most 16 MiB, and a limited number of the caller's pages: 256 before Linux 6.13. Each segment of a
+//! vector takes at least one. No request says whether its call goes on, so the mount [looks at the caller](callers) of any
+//! that is long enough to be a part. It then serves ahead of that request, in [`steps`] that end where chunks do:
+//!
+//! - A synchronous call sends its next part only after the answer. A write's further bytes come from the caller's memory, and
+//!   a read's are kept for it. [`progress`] remembers how far such a call has been served.
+//! - An asynchronous call sends all its parts at once. The first gathers the others from the [`queue`].
+//!
+//! Invariants:
+//! - No part of a write is answered before its bytes have been written.
+//! - Bytes that were read ahead go only to the call for which they were read.
+//! - No lease is kept between two parts.
+
+pub mod callers;
+mod glances;
+pub mod progress;
+pub mod queue;
+pub mod steps;
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use catena_types::PageSize;
+use parking_lot::Mutex;
+
+use self::glances::Glances;
+use self::progress::ProgressTable;
+use self::queue::Queue;
+use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
+use crate::fuse::{Device, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
+use crate::kernel::records::Records;
+
+/// A call fails if its caller withholds the rest of it for this long, where others may be waiting.
+pub const MAX_WAIT_FOR_CALLER: Duration = Duration::from_secs(30);
+
+/// What the mount knows of the split calls in progress.
+pub struct SplitCalls {
+    pub limits: PartLimits,
+    pub progress: ProgressTable,
+    pub queue: Queue,
+    /// A handover is waiting for [`Self::delays_handover`] to end.
+    pub is_quiescing: AtomicBool,
+    /// The threads that were last seen to compute while their request was in flight.
+    busy_threads: Mutex<HashSet<u32>>,
+    glances: Arc<Glances>,
+}
+
+impl SplitCalls {
+    pub fn restore(device: &Arc<Device>, records: &Records) -> anyhow::Result<Self> {
+        let limits = PartLimits { max_pages: device.max_request_pages(), page: PageSize::of_this_machine() };
+        Ok(Self {
+            limits,
+            progress: ProgressTable::restore(records)?,
+            queue: Queue::new(limits),
+            is_quiescing: AtomicBool::new(false),
+            busy_threads: Mutex::default(),
+            glances: Glances::new(device.clone()),
+        })
+    }
+
+    /// A write that gathers its parts needs requests to be received. And the previous release would append the remaining
+    /// parts of a record a second time.
+    pub fn delays_handover(&self) -> bool {
+        self.queue.has_ungathered_write() || self.progress.has_append()
+    }
+
+    /// Forgets the calls through a handle that has been released.
+    pub fn release(&self, handle: u64) {
+        self.progress.release(handle);
+        self.queue.release(handle);
+    }
+}
+
+/// The request of a program's read or write, which may be all of that call.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub header: InHeader,
+    pub transfer: TransferIn,
+}
+
+impl Part {
+    /// `None` for any other request, for those of the page cache, and for those of hidden callers.
+    pub fn of(request: &Request) -> Option<Self> {
+        let (header, transfer) = (request.header, request.arguments.clone().take::<TransferIn>().ok()?);
+        let is_direct = match header.opcode {
+            opcode::READ => transfer.transfer_flags & READ_LOCKOWNER != 0,
+            opcode::WRITE => transfer.transfer_flags & WRITE_CACHE == 0,
+            _ => false,
+        };
+        (is_direct && header.pid != 0).then_some(Self { header, transfer })
+    }
+
+    pub fn bytes(&self) -> Range<u64> {
+        self.transfer.offset..self.transfer.offset.saturating_add(self.transfer.size.into())
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.header.opcode == opcode::WRITE
+    }
+
+    pub fn has_o_append(&self) -> bool {
+        self.transfer.flags & libc::O_APPEND != 0
+    }
+
+    /// The same request, for other bytes.
+    pub fn for_bytes(&self, bytes: &Range<u64>) -> Self {
+        let transfer =
+            TransferIn { offset: bytes.start, size: (bytes.end - bytes.start) as u32, ..self.transfer };
+        Self { transfer, ..*self }
+    }
+}
+
+/// Where this mount's kernel ends a part.
+#[derive(Clone, Copy)]
+pub struct PartLimits {
+    max_pages: usize,
+    page: PageSize,
+}
+
+impl PartLimits {
+    /// Whether any call can go on after a request of this size.
+    pub fn may_go_on(self, size: u32) -> bool {
+        let in_whole_pages = self.max_pages.saturating_sub(MAX_PARTIAL_PAGES) * self.page.bytes();
+        size as usize >= in_whole_pages.max(self.max_pages).min(MAX_DATA_BYTES)
+    }
+
+    /// Whether a call with a single buffer can.
+    pub fn is_full(self, size: u32) -> bool {
+        size as usize >= (self.max_pages.saturating_sub(1) * self.page.bytes()).min(MAX_DATA_BYTES)
+    }
+
+    /// Whether the next parts are awaited, if this one is asynchronous. That would cost a short read more than the read does.
+    pub fn gathers(self, part: &Part) -> bool {
+        self.may_go_on(part.transfer.size)
+            && (part.is_write() || self.is_full(part.transfer.size.saturating_mul(2)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_enough_pages_only_the_longest_request_can_be_a_part() {
+        for page in [PageSize::of_this_machine(), PageSize::LARGEST] {
+            let raised = PartLimits { max_pages: MAX_DATA_BYTES / page.bytes() + MAX_PARTIAL_PAGES, page };
+            assert_eq!([(16 << 20) - 1, 16 << 20].map(|size| raised.may_go_on(size)), [false, true]);
+            let fixed = PartLimits { max_pages: 256, page };
+            assert_eq!([255, 256].map(|size| fixed.may_go_on(size)), [false, true]);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Remembers how far each synchronous split call has been served, from one part to the next.
+//!
+//! All but the bytes that were read ahead is in the recovery table, so that a successor writes no part a second time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::Part;
+use super::callers::{CallId, WaitingCall};
+use super::steps::StepReader;
+use crate::kernel::records::{Records, SPLIT_CALL, Saved};
+
+/// One call, between two of its parts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    thread: u32,
+    handle: u64,
+    pub call: CallId,
+    pub is_append: bool,
+    /// The offsets at which the next part begins, up to which a write has been written, and at which the call ends.
+    next: u64,
+    pub written: u64,
+    pub end: u64,
+}
+
+impl Progress {
+    pub fn written_to(self, written: u64) -> Self {
+        Self { written, ..self }
+    }
+
+    pub fn new(part: &Part, call: &WaitingCall) -> Self {
+        let (thread, handle, next) = (part.header.pid, part.transfer.handle, part.transfer.offset);
+        Self {
+            thread,
+            handle,
+            call: call.id,
+            is_append: call.is_append,
+            next,
+            written: next,
+            end: call.bytes.end,
+        }
+    }
+}
+
+/// The calls, by thread.
+pub struct ProgressTable {
+    calls: Mutex<HashMap<u32, Entry>>,
+    /// Spares the other requests the lock.
+    has_any: AtomicBool,
+    records: Records,
+}
+
+struct Entry {
+    progress: Progress,
+    reader: Option<StepReader>,
+    saved: Saved,
+}
+
+impl ProgressTable {
+    pub fn restore(records: &Records) -> anyhow::Result<Self> {
+        let entry =
+            |(progress, saved): (Progress, _)| (progress.thread, Entry { progress, reader: None, saved });
+        let calls: HashMap<_, _> =
+            records.inherit(SPLIT_CALL).map(|found| found.map(entry)).collect::<Result<_, _>>()?;
+        Ok(Self {
+            has_any: AtomicBool::new(!calls.is_empty()),
+            calls: Mutex::new(calls),
+            records: records.clone(),
+        })
+    }
+
+    /// The call whose next part would be like this request. That call may have ended early, and this be a new one.
+    pub fn before(&self, part: &Part) -> Option<Progress> {
+        let progress = self.has_any.load(SeqCst).then(|| self.calls.lock())?.get(&part.header.pid)?.progress;
+        let Range { start, end } = part.bytes();
+        (progress.handle == part.transfer.handle && progress.next == start && end <= progress.end)
+            .then_some(progress)
+    }
+
+    pub fn take_reader(&self, progress: &Progress) -> Option<StepReader> {
+        self.calls.lock().get_mut(&progress.thread)?.reader.take()
+    }
+
+    /// Call before the answer that takes the caller to `next`.
+    pub fn advance(&self, progress: Progress, next: u64, reader: Option<StepReader>) {
+        let progress = Progress { next, ..progress };
+        self.change(|calls| {
+            let earlier = calls.remove(&progress.thread);
+            if earlier.is_none() && calls.len().is_power_of_two() {
+                // A caller that is killed between two parts leaves its entry.
+                calls.retain(|&thread, _| !is_gone(thread));
+            }
+            if next < progress.end {
+                let mut saved = earlier.map(|entry| entry.saved).unwrap_or_default();
+                self.records.save(&mut saved, SPLIT_CALL, &progress);
+                calls.insert(progress.thread, Entry { progress, reader, saved });
+            }
+        });
+    }
+
+    pub fn end(&self, progress: &Progress) {
+        self.change(|calls| drop(calls.remove(&progress.thread)));
+    }
+
+    pub(super) fn has_append(&self) -> bool {
+        self.calls.lock().iter().any(|(&thread, entry)| entry.progress.is_append && !is_gone(thread))
+    }
+
+    pub(super) fn release(&self, handle: u64) {
+        if self.has_any.load(SeqCst) {
+            self.change(|calls| calls.retain(|_, entry| entry.progress.handle != handle));
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut HashMap<u32, Entry>)) {
+        let mut calls = self.calls.lock();
+        change(&mut calls);
+        self.has_any.store(!calls.is_empty(), SeqCst);
+    }
+}
+
+fn is_gone(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
+}

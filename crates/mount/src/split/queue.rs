@@ -1,0 +1,260 @@
+//! Gathers the parts of asynchronous calls, which the kernel sends all at once and different threads receive.
+//!
+//! A request that begins where an unserved one of the same thread and handle ends is taken for its next part. If they are
+//! two calls, both are in progress, so serving them as one is right too. The first part *leads*: it serves the others, and
+//! hands each its outcome.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use rustix::io::{Errno, Result};
+
+use super::{MAX_WAIT_FOR_CALLER, Part, PartLimits};
+use crate::fuse::Request;
+use crate::fuse::slots::{Slot, SlotWatch};
+use crate::memory::HeldRequest;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The requests that may be parts, from their receipt until they are served.
+pub struct Queue {
+    limits: PartLimits,
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Returns once [`Self::receive`] has been called for every request that the kernel has handed out.
+    pub await_receivers: OnceLock<Box<dyn Fn() + Send + Sync>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By thread.
+    entries: HashMap<u32, Vec<Entry>>,
+    /// A short last part is received sooner than the long one before it, whose start is in its receiver's slot by then.
+    receivers: Vec<SlotWatch>,
+    /// The handles through which a call has been gathered.
+    gathering_handles: HashSet<u64>,
+    /// By handle: the last part so far of a write that was refused before the kernel had sent all of it.
+    refused: HashMap<u64, (Part, Errno)>,
+}
+
+struct Entry {
+    part: Part,
+    /// A write's request, once its thread waits.
+    held: Option<Arc<HeldRequest>>,
+    may_be_early: bool,
+    stage: Stage,
+}
+
+enum Stage {
+    Unserved,
+    Gathered,
+    Served(Result<Vec<Bytes>>),
+}
+
+/// What a request's thread is to do.
+pub enum Turn {
+    /// Serve it, after [`Queue::gather`] or [`Queue::leave`].
+    Lead,
+    /// Answer it with this outcome, which has the bytes of a read.
+    Served(Result<Vec<Bytes>>),
+}
+
+/// Takes its request out of the queue when it is dropped.
+pub struct Ticket<'queue>(&'queue Queue, Part);
+
+/// A later part that a leader has gathered. If it is dropped without an outcome, its own thread serves it.
+pub struct Follower<'queue> {
+    queue: &'queue Queue,
+    pub part: Part,
+    pub held: Option<Arc<HeldRequest>>,
+    outcome: Option<Result<Vec<Bytes>>>,
+}
+
+impl State {
+    fn of_thread(&mut self, part: &Part) -> impl Iterator<Item = &mut Entry> + use<'_> {
+        self.entries.get_mut(&part.header.pid).into_iter().flatten()
+    }
+
+    fn entry(&mut self, part: &Part) -> Option<&mut Entry> {
+        self.of_thread(part).find(|entry| entry.part.header.unique == part.header.unique)
+    }
+
+    fn unserved(&mut self, part: &Part) -> impl Iterator<Item = &mut Entry> + use<'_> {
+        self.of_thread(part).filter(|entry| matches!(entry.stage, Stage::Unserved))
+    }
+
+    fn insert(&mut self, part: Part, may_be_early: bool) {
+        let entry = Entry { part, held: None, may_be_early, stage: Stage::Unserved };
+        self.entries.entry(part.header.pid).or_default().push(entry);
+    }
+}
+
+impl Queue {
+    pub(super) fn new(limits: PartLimits) -> Self {
+        Self { limits, state: Mutex::default(), changed: Condvar::new(), await_receivers: OnceLock::new() }
+    }
+
+    fn is_followed_by(&self, earlier: &Part, later: &Part) -> bool {
+        let call =
+            |part: &Part| (part.header.pid, part.header.opcode, part.transfer.handle, part.transfer.flags);
+        call(earlier) == call(later)
+            && earlier.bytes().end == later.bytes().start
+            && earlier.header.unique < later.header.unique
+            && self.limits.gathers(earlier)
+    }
+
+    /// Call before a request is received into `slot`.
+    pub fn expect(&self, slot: &Slot) {
+        self.state.lock().receivers.push(slot.watch());
+    }
+
+    /// Call after that, with the request if one has come. Without a ticket, the request is no later part of a call.
+    pub fn receive(&self, slot: &Slot, request: Option<&Request>) -> Option<Ticket<'_>> {
+        let mut state = self.state.lock();
+        state.receivers.retain(|watch| watch.index != slot.index);
+        let part = Part::of(request?)?;
+        let precedes = |earlier: &Part| self.is_followed_by(earlier, &part);
+        let may_be_early = state.gathering_handles.contains(&part.transfer.handle)
+            || state.receivers.iter().filter_map(|watch| watch.new_request(Part::of)).any(|it| precedes(&it));
+        let may_be_part =
+            may_be_early || self.limits.gathers(&part) || state.unserved(&part).any(|it| precedes(&it.part));
+        may_be_part.then(|| {
+            state.insert(part, may_be_early);
+            Ticket(self, part)
+        })
+    }
+
+    /// For a request whose offset shows that it may be a later part, whatever [`Self::receive`] saw.
+    pub fn add_later_part(&self, part: Part) -> Ticket<'_> {
+        let mut state = self.state.lock();
+        match state.entry(&part) {
+            Some(entry) => entry.may_be_early = true,
+            None => state.insert(part, true),
+        }
+        Ticket(self, part)
+    }
+
+    /// Waits while an earlier part may still gather this one. `held` is a write's request.
+    pub fn await_turn(
+        &self,
+        part: &Part,
+        held: Option<&Arc<HeldRequest>>,
+        may_wait: impl Fn() -> bool,
+    ) -> Turn {
+        let mut state = self.state.lock();
+        let Some(entry) = state.entry(part) else { return Turn::Lead };
+        entry.held = held.cloned();
+        if entry.may_be_early {
+            drop(state);
+            self.await_receivers.get().inspect(|wait| wait());
+            state = self.state.lock();
+        }
+        if state.of_thread(part).nth(1).is_some() {
+            self.changed.notify_all();
+        }
+        let turn = loop {
+            let has_leader = state.unserved(part).any(|earlier| self.is_followed_by(&earlier.part, part));
+            match state.entry(part).map(|entry| &entry.stage) {
+                Some(Stage::Served(outcome)) => break Turn::Served(outcome.clone()),
+                Some(Stage::Unserved) | None if !has_leader => {
+                    break self.lead_unless_refused(&mut state, part);
+                }
+                _ if !may_wait() => break Turn::Served(Err(Errno::INTR)),
+                _ => _ = self.changed.wait_for(&mut state, POLL_INTERVAL),
+            }
+        };
+        state.entry(part).into_iter().for_each(|entry| entry.held = None);
+        drop(state);
+        if matches!(turn, Turn::Served(_)) {
+            self.leave(part);
+        }
+        turn
+    }
+
+    fn lead_unless_refused(&self, state: &mut State, part: &Part) -> Turn {
+        match state.refused.get_mut(&part.transfer.handle) {
+            Some((last, errno)) if self.is_followed_by(last, part) => {
+                *last = *part;
+                Turn::Served(Err(*errno))
+            }
+            _ => Turn::Lead,
+        }
+    }
+
+    /// Takes the parts after `leader`, in order. The kernel must have handed them all out.
+    pub fn gather(&self, leader: &Part) -> Vec<Follower<'_>> {
+        self.await_receivers.get().inspect(|wait| wait());
+        let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
+        while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
+            (next.stage, last) = (Stage::Gathered, next.part);
+            followers.push(Follower { queue: self, part: last, held: None, outcome: None });
+        }
+        state.gathering_handles.extend(followers.first().map(|_| leader.transfer.handle));
+        // A write that can be neither kept nor spilled waits for memory, which these parts may be holding.
+        let deadline = Instant::now() + MAX_WAIT_FOR_CALLER;
+        for follower in followers.iter_mut().filter(|_| leader.is_write()) {
+            let is_awaited =
+                |state: &mut State| state.entry(&follower.part).is_some_and(|it| it.held.is_none());
+            self.changed.wait_while_until(&mut state, is_awaited, deadline);
+            follower.held = state.entry(&follower.part).and_then(|entry| entry.held.clone());
+        }
+        drop(state);
+        self.leave(leader);
+        followers
+    }
+
+    /// Has the parts that are yet to come after `last` fail.
+    pub fn refuse_after(&self, last: Part, errno: Errno) {
+        let mut state = self.state.lock();
+        state.gathering_handles.insert(last.transfer.handle);
+        state.refused.insert(last.transfer.handle, (last, errno));
+    }
+
+    /// Lets the requests after this one go on without it.
+    pub fn leave(&self, part: &Part) {
+        let mut state = self.state.lock();
+        let Some(entries) = state.entries.get_mut(&part.header.pid) else { return };
+        entries.retain(|entry| entry.part.header.unique != part.header.unique);
+        if entries.is_empty() {
+            state.entries.remove(&part.header.pid);
+        } else {
+            self.changed.notify_all();
+        }
+    }
+
+    pub(super) fn has_ungathered_write(&self) -> bool {
+        let state = self.state.lock();
+        state.entries.values().flatten().any(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
+    }
+
+    pub(super) fn release(&self, handle: u64) {
+        let mut state = self.state.lock();
+        state.gathering_handles.remove(&handle);
+        state.refused.remove(&handle);
+    }
+}
+
+impl Follower<'_> {
+    pub fn finish(mut self, outcome: Result<Vec<Bytes>>) {
+        self.outcome = Some(outcome);
+    }
+}
+
+impl Drop for Follower<'_> {
+    fn drop(&mut self) {
+        self.held = None;
+        if let Some(entry) = self.queue.state.lock().entry(&self.part) {
+            entry.stage = self.outcome.take().map_or(Stage::Unserved, Stage::Served);
+        }
+        self.queue.changed.notify_all();
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.0.leave(&self.1);
+    }
+}
