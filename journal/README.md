@@ -52,6 +52,7 @@ that earlier entries use. These recur everywhere:
 | [Range digests](range-digests.md) | How a restarted replica finds what it missed without reading its whole index |
 | [Rolled-back drives](rolled-back-drives.md) | Surviving a drive that lost its last writes, and when one replica may serve alone |
 | [Two rolled-back drives](two-rolled-back-drives.md) | Detecting that two replicas lost the same writes, and recovering them from the third |
+| [Data in doubt](data-in-doubt.md) | Giving an error for the bytes that a trusted copy or a restore may have wrong, and only for those |
 
 ## Leaders and failover
 

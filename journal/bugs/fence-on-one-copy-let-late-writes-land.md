@@ -1,6 +1,6 @@
 # A fence on one copy let a lost writer's writes land late
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** drives and chains.
+**Status:** fixed. **Kind:** lost data. **Area:** drives and chains.
 
 **How it showed.** A lost writer's file had been [fenced on a chain of one copy](dead-writers-file-waits-for-every-chain.md). No release had this bug.
 
@@ -21,16 +21,16 @@ under a chain version that it learned after its session had run out. The write w
 **Cost.** The file cannot be written until all its chains have two copies. Calls that arrive behind such a writer wait with it.
 If a chain changes while a host has been without meta for over 10 s, the host's buffered overwrites on that chain wait for meta, and those of its other volumes wait behind them.
 
-**What remains.** If the only copy is destroyed, and the others had staged the lost writer's last write, `catena trust` brings that write into effect. Hosts may have read the file without it.
+**If the only copy is destroyed.** If the others had staged the lost writer's last write, `catena trust` brings that write into effect. Hosts may have read the file without it.
 No choice is always right there. The surviving drives and meta are in the same state whether or not the destroyed copy committed that write, and if it did, hosts have read the write and dropping it would be as wrong.
 Only a fence on two copies leaves a record, and waiting for one is [the hang that this fence ends](dead-writers-file-waits-for-every-chain.md).
+So the file is [in doubt](../data-in-doubt.md): its write epoch ended after the trusted copies left. It gives `EIO` until it is replaced or accepted, and hosts drop what they had cached.
 
-A write to a shared file, or a punch, whose call has not returned can also still land then. Its host could hold it back too, but could then no longer learn from the chain whether an earlier attempt had taken effect.
-Neither case replaces anything that was written later.
+A write to a shared file, or a punch, whose call has not returned could also still land then. It now fails, because its chunk is in doubt. Accepting the file makes its next writer fence it again.
 
 **Test.** `test_a_fenced_writer_overwrites_nothing_although_the_only_copy_of_its_fence_is_destroyed` and
 `test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence` in `testing/regressions/test_outages.py`,
 `a_file_that_was_fenced_on_one_copy_is_fenced_again_for_its_next_writer` in `crates/meta/src/volume/tests/writing.rs`, and
 `a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy` in `crates/chain/tests/scenarios/main.rs`.
 `test_a_fenced_write_does_not_land_between_trust_and_the_next_writer` and the test after it, in `testing/regressions/test_outages.py`, cover the host's wait.
-`test_a_write_that_only_dropped_heirs_have_does_not_land_when_they_are_trusted` there is expected to fail.
+`test_a_write_that_only_dropped_heirs_have_does_not_land_when_they_are_trusted` there covers the destroyed copy.

@@ -1,26 +1,312 @@
-"""`catena trust --accept-data-loss` keeps what an older copy has, and gives an error for what it lacks."""
+"""After a chain resumes from a copy that may be behind, bytes that may be old or missing give an error."""
 
-from harness import attempt, expect, known_issue, read_file, summary, wait_until, write_file
+import errno
+import json
+import os
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
 
-OLD, LOST = b"A" * 4096, b"B" * 1000
+from harness import (
+    CHUNK,
+    MIB,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+from harness.lab import Lab
+
+OLD, NEW, LOST = b"A" * 4096, b"N" * 4096, b"B" * 1000
+OTHERS = ["storage-1", "storage-2"]
 
 
-@known_issue("lost-appends-read-as-zeros")
-def test_synced_appends_that_an_older_copy_lacks_give_an_error(lab):
+def is_io_error(outcome: object) -> bool:
+    return isinstance(outcome, OSError) and outcome.errno == errno.EIO
+
+
+def expect_error(path: Path, offset: int = 0, length: int = -1) -> None:
+    found = attempt(read_file, path, offset, length)
+    expect(is_io_error(found), f"{path} reads {summary(found)}")
+
+
+def expect_contents(path: Path, data: bytes) -> None:
+    found = attempt(read_file, path, seconds=60)
+    expect(found == data, f"{path} reads {summary(found)}")
+
+
+def listed(lab: Lab, flaw: str) -> set[str]:
+    findings = json.loads(lab.admin("fsck", "--json", check=False).stdout)["findings"]
+    return {path for it in findings if it["flaw"] == flaw for path in [it["path"], *it["other_paths"]]}
+
+
+def has_doubts(lab: Lab) -> bool:
+    return any("catena accept" in warning for warning in lab.status()["warnings"])
+
+
+def trust_older_copies(lab: Lab) -> None:
+    def are_all_stranded() -> bool:
+        status = lab.status()
+        return (
+            sum(bool(chain["older_copies"]) for chain in status["unavailable"]) == status["chains"]["total"]
+        )
+
+    wait_until(are_all_stranded, "only older copies are up", 60)
+    lab.admin("trust", "--accept-data-loss")
+
+
+def fill_every_chain(lab: Lab) -> None:
+    """An older copy that holds no chunk of a chain cannot bring it back."""
+    lab.path(0, "filler").mkdir()
+    unused, count = set(range(lab.status()["chains"]["total"])), 0
+    while unused:
+        write_file(lab.path(0, f"filler/{(count := count + 1)}"), b"filler")
+        unused.discard(lab.chain(f"filler/{count}")["chain"])
+
+
+def leave_storage_0_behind(lab: Lab) -> None:
+    fill_every_chain(lab)
+    lab.kill("storage-0")
+    wait_until(lambda: not lab.status()["servers"][0]["targets"][0]["chains"], "it has left its chains")
+
+
+def lose(lab: Lab, writes: Callable[[], object]) -> None:
+    """Makes the writes while one server is down, destroys the other two, and trusts the first."""
+    leave_storage_0_behind(lab)
+    writes()
+    lab.kill(*OTHERS)
+    lab.each("wipe", *OTHERS)
+    lab.each("start", *lab.servers())
+    trust_older_copies(lab)
+
+
+def test_synced_appends_that_an_older_copy_lacks_give_an_error(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("log")
     write_file(here, OLD)
-    lab.kill("storage-0")
-    write_file(here, LOST, len(OLD))
-    lab.each("wipe", "storage-1", "storage-2")
-    lab.each("start", *lab.servers())
+    lose(lab, lambda: write_file(here, LOST, len(OLD)))
+    expect_error(there, len(OLD))
+    expect(listed(lab, "missing") == {"/log"}, "fsck does not say that bytes are missing")
 
-    def is_stranded():
+    lab.admin("accept", "--all")
+    expect(attempt(read_file, there, 0, len(OLD)) == OLD, "the accepted bytes cannot be read")
+    expect(is_io_error(attempt(write_file, here, b"C", len(OLD + LOST))), "an append follows the lost bytes")
+    expect_error(there, len(OLD), len(LOST))
+    os.truncate(here, len(OLD))
+    write_file(here, b"C", len(OLD))
+    expect_contents(there, OLD + b"C")
+
+
+def test_a_synced_overwrite_that_an_older_copy_lacks_gives_an_error_until_it_is_accepted(lab: Lab) -> None:
+    lab.up()
+    names = ["tree/overwritten", "other", "untouched"]
+    lab.path(0, "tree").mkdir()
+    for name in names:
+        write_file(lab.path(0, name), OLD)
+    lose(lab, lambda: [write_file(lab.path(0, name), NEW, 0) for name in names[:2]])
+    for path in lab.paths(names[0]):
+        expect_error(path)
+    expect_contents(lab.path(1, "untouched"), OLD)
+    for name in "untouched", "new":
+        write_file(lab.path(0, name), b"C", 1)
+        write_file(lab.path(1, name), b"D", 0)
+        expect(attempt(read_file, lab.path(0, name), 0, 2) == b"DC", f"{name} cannot be written")
+    expect(is_io_error(attempt(write_file, lab.path(0, "other"), b"C", 1)), "old bytes can be patched")
+    expect(listed(lab, "in_doubt") == {"/tree/overwritten", "/other"}, "fsck lists the wrong files")
+    expect(lab.admin("fsck", check=False).status != 0 and has_doubts(lab), "nothing warns of the files")
+
+    lab.kill("meta-0", "manager-0")
+    lab.each("start", "manager-0", "meta-0")
+    expect_error(lab.path(1, "other"))
+    lab.admin("lost-writes", "--acknowledge")
+    for words in [], ["--path", "/untouched"]:
+        expect(lab.admin("accept", *words, check=False).status != 0, f"accept {words} succeeds")
+    lab.admin("accept", "--path", "/tree")
+    for path in lab.paths(names[0]):
+        expect_contents(path, OLD)
+    expect_error(lab.path(1, "other"))
+    lab.admin("accept", "--all")
+    expect_contents(lab.path(1, "other"), OLD)
+    expect(eventually(lambda: not has_doubts(lab)), "the warning stays")
+    lab.admin("fsck")
+
+
+def test_a_file_in_doubt_can_be_replaced_or_deleted(lab: Lab) -> None:
+    lab.up()
+    paths = [lab.path(0, name) for name in ["overwritten", "truncated", "renamed over", "deleted"]]
+    for path in paths:
+        write_file(path, OLD)
+    lose(lab, lambda: [write_file(path, b"lost", 0) for path in paths])
+    write_file(paths[0], NEW, 0)
+    write_file(paths[1], NEW)
+    write_file(lab.path(0, "next"), NEW)
+    lab.path(0, "next").rename(paths[2])
+    paths[3].unlink()
+    for path in paths[:3]:
+        expect_contents(lab.path(1, path.name), NEW)
+    checked = lab.admin("fsck", check=False)
+    expect(checked.status == 0, f"fsck says: {checked.stdout}")
+    paths[0].unlink()
+    expect(eventually(lambda: not has_doubts(lab)), "the warning outlasts the files")
+
+
+def test_hosts_that_had_the_file_or_its_snapshot_open_get_no_old_bytes(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("tree/file")
+    before, after = (there.parent / ".snapshots" / name / "file" for name in ["before", "after"])
+    here.parent.mkdir()
+    write_file(here, b"first")
+    lab.catena("snapshot", "create", here.parent, "before")
+    write_file(here, OLD, 0)
+    files = []
+
+    def overwrite_and_open() -> None:
+        write_file(here, NEW, 0)
+        lab.catena("snapshot", "create", here.parent, "after")
+        files.extend(os.open(path, os.O_RDONLY) for path in [there, after])
+        assert os.pread(files[0], 4096, 0) == Mapping(files[0], 4096, writable=False).load(0, 4096) == NEW
+
+    lose(lab, overwrite_and_open)
+    expect(is_io_error(attempt(os.pread, files[1], 4096, 0)), "the snapshot can be read")
+    # The host's cache has the right bytes, so it may serve them until its lease has been recalled.
+    expect(eventually(lambda: attempt(os.pread, files[0], 4096, 0) != NEW), "the cache stays")
+    expect(is_io_error(attempt(os.pread, files[0], 4096, 0)), "the open file can be read")
+    mapped = in_process(lambda: Mapping(files[0], 4096, writable=False).try_load(0, 4096)).outcome()
+    expect(not isinstance(mapped, bytes), f"a mapping shows {summary(mapped)}")
+    expect(listed(lab, "in_doubt") == {"/tree/file", "/tree/.snapshots/after/file"}, "fsck's list is wrong")
+    os.close(files[0])
+    here.unlink()
+    expect_contents(before, b"first")
+    expect_error(after)
+
+
+def test_writers_that_had_the_file_open_cannot_hide_the_loss(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "log"), OLD)
+    logs = [os.open(path, os.O_WRONLY | os.O_APPEND) for path in lab.paths("log")]
+    owned = os.open(lab.path(0, "checkpoint"), os.O_WRONLY | os.O_CREAT)
+
+    def append(file: int, data: bytes) -> None:
+        os.write(file, data)
+        os.fsync(file)
+
+    append(owned, OLD)
+    lose(lab, lambda: [append(file, LOST) for file in [*logs, owned]])
+    for file, data in zip([*logs, owned], [b"C", b"D" * MIB, b"E"], strict=True):
+        expect(is_io_error(attempt(append, file, data)), "an append follows the lost bytes")
+    for name in "log", "checkpoint":
+        expect_error(lab.path(1, name), len(OLD), len(LOST))
+
+
+def test_the_python_package_gives_an_error_for_old_bytes(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), OLD)
+    file = lab.package().Client().open("/file")
+    lose(lab, lambda: write_file(lab.path(0, "file"), NEW, 0))
+    expect(is_io_error(found := attempt(file.read)), f"the file reads {summary(found)}")
+
+
+def test_the_doubt_ends_when_the_newer_copies_return(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, OLD)
+    leave_storage_0_behind(lab)
+    write_file(here, NEW + LOST, 0)
+    lab.kill(*OTHERS)
+    lab.do("start", "storage-0")
+    trust_older_copies(lab)
+    expect_error(there)
+    lab.each("start", *OTHERS)
+    assert lab.becomes_healthy()
+    expect_contents(there, NEW + LOST)
+    expect(eventually(lambda: not has_doubts(lab)), "the warning stays")
+
+
+def lose_writes_on_the_only_drive_that_returns(lab: Lab, *rolled_back: str) -> None:
+    lab.up(cache_mib=0)
+    for name in "untouched", "overwritten", "appended":
+        write_file(lab.path(0, name), OLD)
+    fill_every_chain(lab)
+    time.sleep(4)  # Nothing shows when the drive has recorded how far the volume's log has come.
+    lab.copy_disks(*rolled_back)
+    write_file(lab.path(0, "overwritten"), NEW, 0)
+    write_file(lab.path(0, "appended"), LOST, len(OLD))
+    if "manager-0" not in rolled_back:
+        time.sleep(2)  # Nor when the manager has saved the drive's commit sequence.
+    lab.signal(signal.SIGSTOP, "manager-0")
+    lab.power_cut(*lab.servers())
+    lab.kill("manager-0")
+    lab.roll_back(*rolled_back)
+    lab.each("wipe", *OTHERS)
+    lab.each("start", "manager-0", *lab.servers())
+
+    def do_all_chains_wait() -> bool:
         status = lab.status()
-        is_up = all(server["up"] for server in status["servers"])
-        return is_up and any(chain["older_copies"] for chain in status["unavailable"])
+        return bool(status) and len(status["unproven"]) == status["chains"]["total"]
 
-    wait_until(is_stranded, "only an older copy is up", 60)
+    wait_until(do_all_chains_wait, "every chain waits", 60)
+
+
+def test_a_drive_that_is_known_to_be_an_old_copy_serves_only_what_is_older_still(lab: Lab) -> None:
+    lose_writes_on_the_only_drive_that_returns(lab, "storage-0")
+    lab.admin("trust", "--drives-are-current")
+    expect_error(lab.path(1, "overwritten"))
+    expect_error(lab.path(1, "appended"), len(OLD))
+    expect_contents(lab.path(1, "untouched"), OLD)
+
+
+def test_an_unproven_drive_that_nobody_calls_current_serves_only_what_is_older_than_it(lab: Lab) -> None:
+    lose_writes_on_the_only_drive_that_returns(lab, "manager-0", "storage-0")
     lab.admin("trust", "--accept-data-loss")
-    found = attempt(read_file, there, len(OLD))
-    expect(isinstance(found, OSError), f"the lost bytes read {summary(found)}")
+    expect_error(lab.path(1, "overwritten"))
+    expect_contents(lab.path(1, "untouched"), OLD)
+
+
+def test_a_short_chunk_gives_an_error_although_its_drive_was_called_current(lab: Lab) -> None:
+    lose_writes_on_the_only_drive_that_returns(lab, "manager-0", "storage-0")
+    lab.admin("trust", "--drives-are-current")
+    here, there = lab.paths("appended")
+    expect(attempt(read_file, there, 0, len(OLD)) == OLD and not has_doubts(lab), "the drive is not believed")
+    expect(is_io_error(attempt(write_file, here, b"C", len(OLD + LOST))), "an append follows the lost bytes")
+    expect_error(there, len(OLD), len(LOST))
+    expect(listed(lab, "missing") == {"/appended"}, "fsck does not say that bytes are missing")
+
+
+def test_chunks_that_are_short_for_a_good_reason_read_as_zeros(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    tree, local = lab.path(0, "tree"), lab.scratch / "local"
+    punch = lambda path, *words: lab.run("fallocate", *words, path)  # noqa: E731
+    steps: dict[str, list[Callable[[Path], object]]] = {
+        "grown": [lambda it: os.truncate(it, 3 * CHUNK)],
+        "cut and grown": [lambda it: os.truncate(it, 5), lambda it: os.truncate(it, 2 * CHUNK)],
+        "out of order": [
+            lambda it: write_file(it, b"z", 3 * CHUNK),
+            lambda it: write_file(it, b"y", 2 * CHUNK),
+        ],
+        "end punched": [lambda it: punch(it, "-p", "-o", MIB + 1, "-l", CHUNK - MIB - 1)],
+        "zeroed": [lambda it: punch(it, "-z", "-o", 0, "-l", CHUNK + MIB)],
+        "refilled": [lambda it: punch(it, "-p", "-o", 0, "-l", CHUNK), lambda it: write_file(it, b"x", 0)],
+    }
+    for directory in tree, local:
+        directory.mkdir()
+        for name in steps:
+            write_file(directory / f"frozen {name}", b"A" * (CHUNK + MIB))
+    lab.catena("snapshot", "create", tree, "first")
+    for directory in tree, local:
+        for name, changes in steps.items():
+            write_file(directory / name, b"A" * (CHUNK + MIB))
+            for change in changes:
+                change(directory / name)
+                change(directory / f"frozen {name}")
+    lab.catena("snapshot", "create", tree, "second")
+    for model in local.iterdir():
+        expect_contents(lab.path(1, "tree") / model.name, model.read_bytes())
+        write_file(tree / model.name, b"dense again")
+        expect_contents(lab.path(1, "tree/.snapshots/second") / model.name, model.read_bytes())
+    lab.admin("fsck")

@@ -1,5 +1,6 @@
 """Chains that lose all their members at once: what they wait for, and what brings them back."""
 
+import errno
 import os
 import signal
 import time
@@ -12,7 +13,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -26,6 +26,12 @@ def trust_when_asked(lab, is_ready=lambda status: status["unproven"]):
     command = "catena trust --drives-are-current"
     expect(any(command in warning for warning in lab.status()["warnings"]), "the status gives no command")
     lab.admin("trust", "--drives-are-current")
+
+
+def accept_the_file(lab, path):
+    """The destroyed copy may have committed a write that the others lack, so the file is in doubt."""
+    expect(eventually(lambda: isinstance(attempt(read_file, path), OSError)), "the file is not in doubt")
+    lab.admin("accept", "--all")
 
 
 def all_chains_wait(status):
@@ -142,6 +148,7 @@ def test_a_fenced_writer_overwrites_nothing_although_the_only_copy_of_its_fence_
     lab.each("start", tail, *others)
     wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
     trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+    accept_the_file(lab, there)
     lab.run("sync", there, check=False)
     overwrite(there, b"new")
     lab.do("resume", "mount-0")
@@ -171,6 +178,7 @@ def test_a_fenced_write_does_not_land_between_trust_and_the_next_writer(lab):
     lab.each("start", tail, *others)
     wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
     trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+    accept_the_file(lab, there)
     lab.do("resume", "mount-0")
     eventually(lambda: lab.find_on_drive(others[0], b"bad" + data[3:64]) >= 0 or late.has_ended(0), 30)
     # A write that is on a drive may not be committed yet, so look several times, each with an empty cache.
@@ -233,15 +241,16 @@ def test_a_write_that_only_dropped_heirs_have_does_not_land_after_the_fence(lab)
     expect_contents(lab.path(2, "file"), before)
 
 
-@known_issue("fence-on-one-copy-let-late-writes-land", sometimes=True)
 def test_a_write_that_only_dropped_heirs_have_does_not_land_when_they_are_trusted(lab):
-    (head, middle, tail), before = fence_a_write_that_only_heirs_have(lab)
+    (head, middle, tail), _ = fence_a_write_that_only_heirs_have(lab)
     lab.do("wipe", tail)
     lab.each("start", tail, head, middle)
     wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
     trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
-    found = in_thread(read_file, lab.path(2, "file")).result(60)
-    expect(found == before, f"with no writer, the file has changed to {summary(found)}")
+    found = attempt(read_file, lab.path(2, "file"), seconds=60)
+    is_refused = isinstance(found, OSError) and found.errno == errno.EIO
+    expect(is_refused, f"a file that may have changed with no writer reads {summary(found)}")
+    expect("/file" in lab.admin("fsck", check=False).stdout, "fsck does not list the file")
 
 
 def lose_a_write_while_the_third_drive_is_damaged(lab, passes):
@@ -280,6 +289,8 @@ def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(l
     expect(found != b"old" or lab.status()["possibly_rolled_back"], "old data is served with no warning")
     expect(lab.status()["unproven"], "the status does not say what the chain waits for")
     lab.admin("trust", "--drives-are-current")
+    expect(isinstance(attempt(read_file, path, seconds=60), OSError), "old data is served with no error")
+    lab.admin("accept", "--all")
     expect_contents(path, b"old")
     expect(lab.status()["possibly_rolled_back"], "the damaged drive's writes are given up with no warning")
 

@@ -6,12 +6,12 @@ import signal
 import time
 
 from harness import (
+    CHUNK,
     MIB,
     attempt,
     eventually,
     expect,
     in_process,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -66,7 +66,6 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     expect(attempt(read_file, there) == data[:left] + b"\0new", "a truncation does not remove the damage")
 
 
-@known_issue("restore-misses-a-truncation-that-was-written-over")
 def test_bytes_that_were_truncated_since_the_backup_are_not_restored_as_zeros(lab):
     lab.up("--etcd")
     data, (here, there) = os.urandom(3 * MIB), lab.paths("file")
@@ -78,6 +77,36 @@ def test_bytes_that_were_truncated_since_the_backup_are_not_restored_as_zeros(la
     found = attempt(read_file, there, 2 * MIB, MIB)
     is_reported = damaged == ["/file"] and isinstance(found, OSError)
     expect(found == data[2 * MIB :] or is_reported, f"listed: {damaged}; the file reads {summary(found)}")
+
+
+def test_a_restore_puts_what_was_overwritten_in_doubt_and_keeps_what_was_only_appended_to(lab):
+    lab.up("--etcd")
+    data = os.urandom(CHUNK + MIB)
+    for name in "overwritten", "replaced", "appended", "earlier":
+        write_file(lab.path(0, name), data)
+    write_file(lab.path(0, "earlier"), data[:5], 0)
+    write_file(lab.path(0, "sparse"), b"start")
+    os.truncate(lab.path(0, "sparse"), 100)
+    back_up(lab)
+    write_file(lab.path(0, "overwritten"), b"later", CHUNK)
+    write_file(lab.path(0, "replaced"), b"later", CHUNK)
+    write_file(lab.path(0, "sparse"), b"later", 5)
+    for count in range(50):
+        write_file(lab.path(0, "appended"), b"x", len(data) + count)
+    damaged = restore(lab)
+    expect(sorted(damaged) == ["/overwritten", "/replaced", "/sparse"], f"the restore lists {damaged}")
+
+    there = lab.path(1, "overwritten")
+    for path, offset in (there, CHUNK), (lab.path(1, "sparse"), 5):
+        expect(isinstance(attempt(read_file, path, offset), OSError), f"{path} has later bytes")
+    expect(attempt(read_file, there, 0, CHUNK) == data[:CHUNK], "an unchanged chunk cannot be read")
+    write_file(lab.path(0, "replaced"), data, 0)
+    for name in "replaced", "appended", "earlier":
+        expect(attempt(read_file, lab.path(1, name)) == data, f"{name} is not as it was")
+    expect("/overwritten" in lab.admin("fsck", check=False).stdout, "fsck does not list the file")
+    lab.admin("accept", "--all")
+    expect(attempt(read_file, there, CHUNK, 5) == b"later", "the accepted file cannot be read")
+    lab.admin("fsck")
 
 
 def test_an_append_after_a_backup_costs_a_file_that_was_once_in_a_snapshot_nothing(lab):

@@ -2,14 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use catena_chunk_client::{ChunkClient, Deadline};
-use catena_meta::check::{Check, Finding, Flaw, Report};
+use catena_meta::check::{Check, Depth, Finding, Flaw, Report};
 use catena_meta::restore::Image;
 use catena_types::CHUNK_BYTES;
 use catena_wire::manager::Status;
 use catena_wire::meta::VolumeId;
 
 use crate::backup::{read_log, read_table};
-use crate::cluster::{Address, TIMEOUT};
+use crate::cluster::{Address, Cluster, TIMEOUT};
+use crate::rollbacks;
 use crate::status::render::{drive_name, list};
 use crate::terminal::{Output, Step, plural, printable};
 
@@ -30,25 +31,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
-    let step = Step::begin("Checking");
-    let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
-    let volumes = Vec::from_iter(read_table(&cluster)?.1.into_iter().map(|volume| VolumeId(volume as u16)));
-    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
-    let load = |VolumeId(volume)| {
-        let mut image = Image::default();
-        let read = read_log(&cluster, volume.into(), |page| image.add(&page));
-        read.map(|()| image).with_context(|| format!("cannot read volume {volume}"))
-    };
-    let progress = |text| step.report(text);
-    let check = Check {
-        volumes: &volumes,
-        load: &load,
-        chunks: &chunks,
-        reads_data: options.data,
-        progress: &progress,
-    };
-    let report = check.run()?;
-    step.end();
+    let report = check(&options.address, &cluster, if options.data { Depth::Data } else { Depth::Indexes })?;
     // The status only supplies the drives' names, so the findings are printed even without it.
     let status = cluster.status().unwrap_or_default();
     options.output.report(&report, render(&report, &status, options.data))?;
@@ -60,8 +43,27 @@ pub fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
+/// Runs the check, and shows its progress.
+pub fn check(address: &Address, cluster: &Cluster, depth: Depth) -> Result<Report> {
+    let step = Step::begin("Checking");
+    let chunks = ChunkClient::new(&cluster.endpoint, &address.resolve()?.1);
+    let volumes = Vec::from_iter(read_table(cluster)?.1.into_iter().map(|volume| VolumeId(volume as u16)));
+    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
+    let load = |volume: VolumeId| {
+        let mut image = Image::default();
+        let read = rollbacks::await_volume(cluster, &chunks, volume)
+            .and_then(|()| read_log(cluster, volume.0.into(), |page| image.add(&page)));
+        read.map(|()| image).with_context(|| format!("cannot read volume {}", volume.0))
+    };
+    let progress = |text| step.report(text);
+    let check = Check { volumes: &volumes, load: &load, chunks: &chunks, depth, progress: &progress };
+    let report = check.run()?;
+    step.end();
+    Ok(report)
+}
+
 fn render(report: &Report, status: &Status, read_data: bool) -> String {
-    let Report { inodes, chunks, copies, findings, unchecked } = report;
+    let Report { inodes, chunks, copies, findings, unchecked, .. } = report;
     let by_flaw = findings.chunk_by(|one, next| one.flaw == next.flaw);
     let mut sections = Vec::from_iter(by_flaw.map(|findings| {
         list(
@@ -83,6 +85,9 @@ fn explanation(flaw: Flaw) -> &'static str {
     match flaw {
         Flaw::Missing => "MISSING: these chunks, or their ends, are lost and give EIO. Replace the files",
         Flaw::Corrupt => "CORRUPT: a block is bad in every copy, so it gives EIO. Replace the files",
+        Flaw::InDoubt => {
+            "IN DOUBT: these chunks may hold other bytes than were last written, so they give EIO. Replace the files, or see `catena accept`"
+        }
         Flaw::Divergent => {
             "DIVERGENT: the copies differ, so readers may get different bytes. Replace the files, and drain the drives named"
         }
@@ -103,7 +108,8 @@ fn explanation(flaw: Flaw) -> &'static str {
     }
 }
 
-fn describe(finding: &Finding, status: &Status) -> String {
+/// One line that names the file, and where its first flawed chunk is.
+pub fn describe(finding: &Finding, status: &Status) -> String {
     let name = finding.path.as_deref().map_or_else(|| format!("inode {}", finding.inode), printable);
     let Some(site) = &finding.example else { return name };
     let (count, offset) =

@@ -11,8 +11,8 @@ use serde_json::json;
 use crate::cluster::Address;
 use crate::terminal::{Output, plural};
 
-const CHECKS: &str = "Check that the drives honour flushes and were not restored from snapshots, or else check the \
-    files that were written just before the outage. Then add --acknowledge";
+const CHECKS: &str = "Check that the drives honour flushes and were not restored from snapshots, and run \
+    `catena fsck` to list the files in doubt. Then add --acknowledge";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,7 +22,7 @@ pub struct Options {
     #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
     chains: Vec<u32>,
     /// Merge the preserved copy into the chain: each chunk gets its newest version. A chunk that was written
-    /// after the outage keeps that write
+    /// after the outage keeps that write, and is accepted without the earlier writes that it lost
     #[arg(long, group = "resolution")]
     merge: bool,
     /// Discard the preserved copy, and keep the chains as they are. The lost writes can then never be

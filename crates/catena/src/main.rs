@@ -1,6 +1,7 @@
 //! The `catena` program: every kind of node, and the operator's commands.
 
 mod abandon;
+mod accept;
 mod backup;
 mod cluster;
 mod credentials;
@@ -17,6 +18,7 @@ mod mount_helper;
 mod notify;
 mod quota;
 mod remount;
+mod rollbacks;
 mod settings;
 mod snapshot;
 mod status;
@@ -87,6 +89,8 @@ enum Command {
     Abandon(abandon::Options),
     /// Let chains serve from the copies that are up, which may lack their last writes. Risks data loss
     Trust(trust::Options),
+    /// List the files that give EIO because they may hold old bytes, or let them be used as they are
+    Accept(accept::Options),
     /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that
     /// has them
     LostWrites(lost_writes::Options),
@@ -222,6 +226,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
         Command::LostWrites(options) => lost_writes::run(&options),
+        Command::Accept(options) => accept::run(&options),
         Command::Trust(options) => trust::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(command) => backup::restore::run(command),

@@ -4,12 +4,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_wire::manager::{Admin, Status, UnavailableChain, UnprovenChain};
+use catena_wire::meta::VolumeId;
 use serde_json::json;
 
-use crate::cluster::Address;
-use crate::status;
+use crate::cluster::{Address, Cluster, TIMEOUT};
 use crate::terminal::{Output, plural};
+use crate::{rollbacks, status};
+
+const IN_DOUBT: &str = " Files that may have lost writes give EIO. `catena accept` lists them.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,8 +26,8 @@ pub struct Options {
     // docs/operations.md. See journal/rolled-back-drives.md.
     #[arg(long)]
     drives_are_current: bool,
-    /// Also use drives that left their chain while it went on taking writes. Those writes are lost, and applications
-    /// can read old data
+    /// Use whatever copies are up, even drives that left their chain while it went on taking writes. Those writes are
+    /// lost, and the files that may have had any give EIO until they are replaced or accepted
     // Brings a chain back from any copy; the gain was not measured. Off because it loses acknowledged writes.
     // Give it only if no better copy will return. See journal/bugs/chain-lost-with-its-last-member.md.
     #[arg(long)]
@@ -59,12 +63,30 @@ pub fn run(options: &Options) -> Result<()> {
         bail!("nothing was changed. If no drive with later writes will return, add {flag}");
     }
     let mut count = unproven.len();
-    cluster.order(Admin::Trust(unproven_ids.into_iter().collect()))?;
+    let order = if options.drives_are_current { Admin::Trust } else { Admin::TrustOlderCopies };
+    cluster.order(order(unproven_ids.into_iter().collect()))?;
     if options.accept_data_loss && !older.is_empty() {
         cluster.order(Admin::TrustOlderCopies(older.iter().map(|chain| chain.chain).collect()))?;
         count += older.len();
     }
-    report(true, &format!("{findings}\nBrought {} back.", plural(count as u64, "chain")))
+    let next = if await_doubts(options, &cluster, &status) { IN_DOUBT } else { "" };
+    report(true, &format!("{findings}\nBrought {} back.{next}", plural(count as u64, "chain")))
+}
+
+/// Returns whether files may be in doubt. A file that is written before its volume learns of a rollback is in doubt too, so
+/// this waits for the volumes that serve. The others learn of it when they start.
+fn await_doubts(options: &Options, cluster: &Cluster, status: &Status) -> bool {
+    let Ok((_, managers)) = options.address.resolve() else { return true };
+    let chunks = ChunkClient::new(&cluster.endpoint, &managers);
+    if chunks.wait_for_table(Deadline::within(TIMEOUT)).is_err() {
+        return true;
+    }
+    for meta in status.metas.iter().filter(|meta| meta.term.is_some()) {
+        if let Err(error) = rollbacks::await_volume(cluster, &chunks, VolumeId(meta.volume as u16)) {
+            tracing::warn!("volume {} has yet to learn of the change: {error:#}", meta.volume);
+        }
+    }
+    !chunks.rolled_back_chains().is_empty()
 }
 
 fn describe_unproven(chains: &[UnprovenChain]) -> Vec<String> {

@@ -138,6 +138,11 @@ impl Replica {
             Operation::Fence => Patch::EMPTY,
             _ if write.epoch < fence && !Bug::NoFenceCheck.is_on() => return Err(Refusal::Fenced),
             Operation::Patch { create: false, .. } if base.is_none() => return Err(Refusal::Absent),
+            Operation::Patch { patch, .. }
+                if write.part.lacks_bytes(before.length, patch.offset.min(patch.keep)) =>
+            {
+                return Err(Refusal::Absent);
+            }
             Operation::Patch { patch, .. } => patch,
             Operation::Delete => Patch::EMPTY,
         };
@@ -177,6 +182,7 @@ fn next_state(
     remembered: usize,
 ) -> ChunkState {
     record_overwrite(&mut state, patch);
+    state.record_in_place_change(patch, write.part, write.epoch);
     state.version = version;
     state.length = patch.length_after(state.length);
     state.deleted = write.operation == Operation::Delete;

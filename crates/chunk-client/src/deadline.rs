@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use catena_types::Moment;
+use catena_types::{FilePart, Moment};
 pub(crate) use catena_wire::Backoff;
 
-use crate::{Error, Relay};
+use crate::{Arbiter, Error, Relay};
 
 /// How often a waiting call checks its deadline and its servers.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
@@ -20,6 +20,8 @@ pub struct Deadline<'a> {
     pub(crate) waits_for_copies: bool,
     pub(crate) accepts_one_copy: bool,
     pub(crate) relay: Option<&'a dyn Relay>,
+    pub(crate) part: FilePart,
+    pub(crate) arbiter: Option<&'a dyn Arbiter>,
 }
 
 impl Default for Deadline<'_> {
@@ -39,6 +41,8 @@ impl<'a> Deadline<'a> {
             waits_for_copies: true,
             accepts_one_copy: false,
             relay: None,
+            part: FilePart::default(),
+            arbiter: None,
         }
     }
 
@@ -72,6 +76,16 @@ impl<'a> Deadline<'a> {
     /// Lets a write go through `relay` while no member of its chain answers.
     pub fn relaying_through(self, relay: &'a dyn Relay) -> Self {
         Self { relay: Some(relay), ..self }
+    }
+
+    /// Tells the chain what a patch's chunk holds of its file. The patch is refused if it would hide a loss.
+    pub fn within_file(self, part: FilePart) -> Self {
+        Self { part, ..self }
+    }
+
+    /// Makes a patch or a read fail with [`Error::InDoubt`] if `arbiter` says that its chunk is in doubt.
+    pub fn judged_by(self, arbiter: &'a dyn Arbiter) -> Self {
+        Self { arbiter: Some(arbiter), ..self }
     }
 
     pub(crate) fn check(&self, awaited: impl Display) -> Result<(), Error> {

@@ -16,6 +16,10 @@ pub enum Error {
     Refused { chain: ChainId, refusal: Refusal },
     #[error("every copy of chunk {chunk} on chain {chain} is corrupt")]
     Corrupt { chain: ChainId, chunk: ChunkId },
+    #[error("chunk {chunk} on chain {chain} has lost its end")]
+    Short { chain: ChainId, chunk: ChunkId },
+    #[error("chunk {chunk} on chain {chain} may hold old bytes; replace its file, or see `catena accept`")]
+    InDoubt { chain: ChainId, chunk: ChunkId },
     #[error("every copy of chain {0} was lost, and it has been abandoned")]
     Abandoned(ChainId),
     /// The write may or may not have taken effect, and a retry could apply it twice.

@@ -7,6 +7,7 @@ mod backlog;
 mod call;
 mod counters;
 mod deadline;
+mod doubts;
 mod error;
 mod inspect;
 mod link_permits;
@@ -34,8 +35,9 @@ use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{Endpoint, LanePool, LeaderClient};
 pub use counters::Counters;
 pub use deadline::Deadline;
+pub use doubts::Arbiter;
 pub use error::Error;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub use read::coalesce::coalescer;
 pub use read::{Outcome, Piece};
 pub use relay::Relay;
@@ -69,6 +71,7 @@ struct Shared {
     link_permits: LinkPermits,
     relay_history: relay::RelayHistory,
     repairs: read::Repairs,
+    cleared: RwLock<doubts::Cleared>,
     counters: Mutex<Counters>,
 }
 
@@ -96,6 +99,7 @@ impl ChunkClient {
             link_permits: LinkPermits::default(),
             relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
+            cleared: RwLock::default(),
             counters: Mutex::default(),
         }))
     }
@@ -109,13 +113,18 @@ impl ChunkClient {
     /// Reads the pieces in parallel, and gives an outcome for each, in order. Each is linearizable, and
     /// comes whole from one version. What an outcome does not report as filled may hold anything.
     pub fn read(&self, pieces: &mut [Piece<'_>], deadline: Deadline<'_>) -> Result<Vec<Outcome>, Error> {
-        read::read(&self.0, pieces, deadline)
+        let outcomes = read::read(&self.0, pieces, deadline)?;
+        for (piece, &outcome) in pieces.iter().zip(&outcomes) {
+            doubts::check_read(&self.0, piece, outcome, deadline)?;
+        }
+        Ok(outcomes)
     }
 
     /// Like [`Self::read`], for a chunk that may be changing under many readers. Callers that want the same range
     /// share fetches and a copy, at the price of copying it. The outcome is never `Unchanged`.
     pub fn read_coalesced(&self, piece: &mut Piece<'_>, deadline: Deadline<'_>) -> Result<Outcome, Error> {
-        read::read_coalesced(&self.0, piece, deadline)
+        let outcome = read::read_coalesced(&self.0, piece, deadline)?;
+        doubts::check_read(&self.0, piece, outcome, deadline).map(|()| outcome)
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,

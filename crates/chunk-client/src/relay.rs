@@ -168,7 +168,14 @@ mod tests {
         let is_passed_on = |operation, length| {
             let request = RequestId { client: ClientId(1), sequence: 1 };
             let chunk = ChunkId { inode: InodeId(2), generation: 1, index: 0 };
-            let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
+            let write = Write {
+                request,
+                chunk,
+                epoch: Epoch(1),
+                floor: Version::default(),
+                operation,
+                part: Default::default(),
+            };
             is_well_formed(&RelayedWrite {
                 write,
                 checksums: Vec::new(),

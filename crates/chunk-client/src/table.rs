@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, ChainId, FormatLevel, Moment, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, FormatLevel, Moment, TargetId};
 use catena_wire::chain_table::{ChainTable, Row};
 use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
 use catena_wire::upgrade::{LevelFollower, Reporter};
@@ -44,6 +44,8 @@ pub struct View {
     by_copies: BTreeMap<usize, usize>,
     /// When each chain's version was learned, unless it came with the first copy of the table.
     learned: HashMap<ChainId, Moment>,
+    /// The version of each chain that has ever been rolled back.
+    pub rolled_back: BTreeMap<ChainId, ChainVersion>,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
@@ -86,6 +88,7 @@ impl View {
             return;
         }
         *self.by_copies.entry(row.copies()).or_default() += 1;
+        self.rolled_back.extend(row.version().last_rollback().map(|_| (id, row.version())));
         let replaced = self.chains.replace(id, row);
         if let Some(replaced) = &replaced {
             *self.by_copies.entry(replaced.copies()).or_default() -= 1;

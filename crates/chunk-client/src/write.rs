@@ -21,7 +21,7 @@ use crate::deadline::{Backoff, TICK};
 use crate::link_permits::{LinkPermit, Progress};
 use crate::liveness::LivenessState;
 use crate::slow_links::HEDGE_AFTER;
-use crate::{Deadline, Error, Shared, relay};
+use crate::{Deadline, Error, Shared, doubts, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
@@ -102,6 +102,7 @@ fn write_with_retries(
             Operation::Delete | Operation::Fence if chain.abandoned => return Ok(Version::default()),
             _ => {}
         }
+        doubts::check_write(shared, change, &chain, deadline)?;
         let learned_at = shared.table.view().learned_at(chain.id);
         if (deadline.was_leased_at)(learned_at)
             && let Some(version) = writing.attempt(&chain)?
@@ -231,7 +232,7 @@ impl<'a> Writing<'a> {
             // A head numbers a write above this, or refuses it for naming another chain version.
             self.floor = self.floor.max(Version { chain: chain.version, sequence: 0 });
         }
-        Write { request: self.request, chunk, epoch, floor: self.floor, operation }
+        Write { request: self.request, chunk, epoch, floor: self.floor, operation, part: self.deadline.part }
     }
 
     fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<CallOutcome, Error> {

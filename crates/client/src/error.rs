@@ -75,9 +75,10 @@ impl Error {
         matches!(&self.reason, Reason::Chain(error) if error.refusal() == Some(refusal))
     }
 
-    /// Whether a block is corrupt on every replica.
+    /// Whether some of a chunk's bytes are corrupt on every replica, lost or in doubt, so that a write may replace them.
     pub(crate) fn is_corrupt(&self) -> bool {
-        matches!(&self.reason, Reason::Chain(error) if matches!(**error, catena_chunk_client::Error::Corrupt { .. }))
+        use catena_chunk_client::Error::{Corrupt, InDoubt, Short};
+        matches!(&self.reason, Reason::Chain(error) if matches!(**error, Corrupt { .. } | Short { .. } | InDoubt { .. }))
     }
 
     /// Turns `ESTALE` into `EIO`, for calls through a handle, where there is no path to resolve again.

@@ -519,6 +519,7 @@ mod tests {
             reported_loss: Serial::default(),
             unsynced: Default::default(),
             is_followed: false,
+            is_dense: false,
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,

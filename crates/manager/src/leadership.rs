@@ -274,6 +274,8 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::LineageId => format!("{RECORDS}founding"),
             Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
+            Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
+            Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),
         };
         match &change.record {
             Some(record) => batch.put(key, postcard::to_stdvec(record).expect("records can be encoded")),

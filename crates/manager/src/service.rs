@@ -121,6 +121,10 @@ impl Handler<Manager> for Service {
             (Request::Volume(volume), _) => {
                 self.planner.run(move |planner, _| planner.recall_volume(volume)).await
             }
+            (Request::Rollbacks(volume, mut ids), Role::Server | Role::Admin) => {
+                ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
+                self.planner.run(move |planner, _| Response::Rollbacks(planner.rollbacks(volume, &ids))).await
+            }
             (Request::Table { since, known }, _) => self.page(since, known).await,
             (Request::Chains(ids), _) => {
                 self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
@@ -137,6 +141,7 @@ impl Handler<Manager> for Service {
                 | Request::AnnounceMeta(_)
                 | Request::ClaimRoom(_)
                 | Request::RecordVolume(..)
+                | Request::Rollbacks(..)
                 | Request::ReportRelease(_)
                 | Request::AskToReformat(_),
                 _,

@@ -133,6 +133,7 @@ impl Leadership {
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
+            () = crate::rollbacks::follow(&term, self.settings.volume) => false,
             () = term.until_contradicted() => true,
             outcome = drives.until_contradicted(|seen| term.witnesses.is_lacking(seen)) => outcome.map(|()| true)?,
             outcome = collect_and_follow => outcome.map(|()| true)?,
@@ -287,6 +288,7 @@ impl Handler<Meta> for Leadership {
                 | Request::Backup { .. }
                 | Request::KeepForBackup { .. }
                 | Request::FinishRestore
+                | Request::Accept { .. }
                 | Request::Layout(_)
         );
         let is_for_status_page = matches!(request, Request::Paths { .. });

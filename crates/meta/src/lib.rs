@@ -21,6 +21,7 @@ mod log;
 mod metrics;
 mod relay;
 pub mod restore;
+mod rollbacks;
 mod room_claims;
 mod term;
 mod tree;

@@ -12,7 +12,7 @@
 
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
-use catena_types::Era;
+use catena_types::{Epoch, Era};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::{Change, Rewrite, Tree};
@@ -52,12 +52,15 @@ impl Group {
         self.0.is_empty()
     }
 
-    fn replay(&self, tree: &mut Tree) -> anyhow::Result<()> {
+    fn replay(&self, tree: &mut Tree, latest_epoch: &mut Epoch) -> anyhow::Result<()> {
         let mut rest = self.0.as_slice();
         while !rest.is_empty() {
             let change;
             (change, rest) = postcard::take_from_bytes(rest)
                 .context("the volume's log holds a damaged or unknown change")?;
+            if let Change::WriteEpoch { write_epoch: Some(begun), .. } = change {
+                *latest_epoch = begun.epoch.max(*latest_epoch);
+            }
             tree.apply(change);
             tree.format_level.check_known()?;
         }
@@ -147,6 +150,7 @@ pub struct Reader {
     extent: Extent,
     compaction: Compaction,
     open: Option<Group>,
+    latest_epoch: Epoch,
 }
 
 impl Reader {
@@ -169,6 +173,11 @@ impl Reader {
     /// Counts the segments that were ever written, up to the last that was read.
     pub fn revision(&self) -> u64 {
         self.extent.next
+    }
+
+    /// The latest write epoch in the segments that were read.
+    pub fn latest_epoch(&self) -> Epoch {
+        self.latest_epoch
     }
 
     /// Whether the store still has the last segment that was read. The log's last is never trimmed.
@@ -202,7 +211,7 @@ impl Reader {
             group.0.extend_from_slice(body);
         }
         if let Some(group) = self.open.take_if(|_| header.closes.is_some()) {
-            group.replay(&mut self.tree)?;
+            group.replay(&mut self.tree, &mut self.latest_epoch)?;
         }
         if let Some(compaction) = header.closes {
             self.compaction = compaction;

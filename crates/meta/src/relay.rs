@@ -14,6 +14,7 @@ use catena_wire::storage::{self, Route};
 use catena_wire::{Scope, runtime};
 use tokio::sync::Semaphore;
 
+use crate::rollbacks::OwnVolume;
 use crate::term::Term;
 
 /// Each relayed request holds a thread, and a chunk's worth of the memory for large requests. This many take
@@ -70,7 +71,9 @@ impl Relay {
             let mut buffer = vec![0; range.len()];
             let gives_up = || term.has_ended() || term.chunks.is_out_of_reach(chain);
             let pieces = &mut [Piece::new(chain, chunk, range.start, &mut buffer)];
-            match term.chunks.read(pieces, Deadline::within(TIMEOUT).unless(&gives_up)).as_deref() {
+            let volume = OwnVolume(&term);
+            let deadline = Deadline::within(TIMEOUT).unless(&gives_up).judged_by(&volume);
+            match term.chunks.read(pieces, deadline).as_deref() {
                 Ok(&[Outcome::Filled { bytes, .. }]) => {
                     Ok(Reply::RelayedBytes(Bytes::from(buffer).slice(..bytes)))
                 }

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::log::Writer;
+use crate::rollbacks::OwnVolume;
 use crate::tree::Tree;
 use crate::volume::{Job, OnProgress, Output, Settings, Supply, TICK, Ticket, Time, Volume};
 use crate::witnesses::{WITNESS_WAIT, Witnesses};
@@ -266,7 +267,7 @@ impl Term {
     fn start(self: &Arc<Self>, job: Job) {
         let term = self.clone();
         runtime().spawn_blocking(move || {
-            let result = worker::perform(&term.chunks, &job, &|| term.has_ended());
+            let result = worker::perform(&term.chunks, &OwnVolume(&term), &job, &|| term.has_ended());
             if !term.has_ended() {
                 term.with_volume(|volume| volume.finished(job.inode, result, now()));
             }

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catena_chunk_client::{ChunkClient, Deadline, Error, Outcome, Piece};
+use catena_chunk_client::{Arbiter, ChunkClient, Deadline, Error, Outcome, Piece};
 use catena_types::{
-    Buffer, CHUNK_BYTES, ChainId, ChunkId, Layout, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
+    Buffer, CHUNK_BYTES, ChainId, ChunkId, FilePart, Layout, Operation, Patch, Payload, Place, Refusal, Run,
+    Stripe,
 };
 
 use crate::volume::{Job, JobError, Work};
@@ -24,8 +25,13 @@ const THREADS_PER_JOB: usize = 32;
 type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// Returns the chunks that were created, or that a repair found.
-pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<Layout, JobError> {
-    let worker = Worker { chunks, job, cancelled };
+pub fn perform(
+    chunks: &ChunkClient,
+    arbiter: &(dyn Arbiter + Sync),
+    job: &Job,
+    cancelled: Cancelled,
+) -> Result<Layout, JobError> {
+    let worker = Worker { chunks, arbiter, job, cancelled };
     let result = match &job.work {
         Work::Write { offset, records, holes, bound, planned } => {
             worker.write(pieces(*offset, records, holes), bound, planned)
@@ -88,6 +94,7 @@ fn concatenate(records: &[Bytes]) -> Bytes {
 
 struct Worker<'a> {
     chunks: &'a ChunkClient,
+    arbiter: &'a (dyn Arbiter + Sync),
     job: &'a Job,
     cancelled: Cancelled<'a>,
 }
@@ -150,7 +157,7 @@ impl Worker<'_> {
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
             Err(error) => Err(match self.classify(&error) {
-                _ if matches!(error, Error::Corrupt { .. }) => JobError::Untrimmable,
+                _ if matches!(error, Error::Corrupt { .. } | Error::InDoubt { .. }) => JobError::Untrimmable,
                 _ if self.job.blocks_readers => JobError::Untrimmed,
                 other => other,
             }),
@@ -190,7 +197,7 @@ impl Worker<'_> {
                     Place { generation: self.job.epoch.0, chain },
                 )]));
             }
-            Err(Error::Corrupt { .. }) => {
+            Err(Error::Corrupt { .. } | Error::InDoubt { .. }) => {
                 let is_trimmed = self.ends_within(chain, frozen, length)?;
                 return Err(if is_trimmed { JobError::LostBlock } else { JobError::Untrimmable });
             }
@@ -209,7 +216,7 @@ impl Worker<'_> {
         });
         match outcome.as_deref() {
             Ok([Outcome::Filled { bytes: 0, .. }]) => Ok(true),
-            Ok(_) | Err(Error::Corrupt { .. }) => Ok(false),
+            Ok(_) | Err(Error::Corrupt { .. } | Error::InDoubt { .. }) => Ok(false),
             Err(error) => Err(self.classify(error)),
         }
     }
@@ -223,6 +230,7 @@ impl Worker<'_> {
         let chunk = place.chunk(self.job.inode, index);
         let may_move = matches!(operation, Operation::Patch { create: true, .. });
         self.on_chain(place.chain, may_move, |deadline| {
+            let deadline = deadline.within_file(FilePart::before_append(self.job.dense_size, index));
             self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
         })
     }
@@ -232,7 +240,7 @@ impl Worker<'_> {
         let began = Instant::now();
         let gives_up =
             || (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(chain, may_move);
-        call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up))
+        call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up).judged_by(self.arbiter))
     }
 
     /// Whether the chain takes no writes, is silent while readers wait, or a chunk that `may_move` would be better off on another.
@@ -252,6 +260,7 @@ impl Worker<'_> {
             Error::Refused { refusal: Refusal::NoSpace, .. } => JobError::NoSpace,
             Error::Refused { refusal: Refusal::Absent | Refusal::Corrupt | Refusal::Invalid, .. }
             | Error::Corrupt { .. }
+            | Error::InDoubt { .. }
             | Error::Abandoned(_) => JobError::Damaged,
             _ => JobError::Stalled,
         }

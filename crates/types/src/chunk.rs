@@ -35,7 +35,8 @@ pub struct ChunkState {
     pub length: u32,
     /// A tombstone: it reads as absent, and stays a while so that retries are still recognised.
     pub deleted: bool,
-    /// On a fence chunk, the lowest epoch that may still write the file.
+    /// On a fence chunk, the lowest epoch that may still write the file. On any other, its
+    /// [last change in place](Self::in_place_change).
     pub fence: Epoch,
     /// The latest write of each recent client, oldest first.
     pub writers: Vec<Writer>,
@@ -149,6 +150,9 @@ pub struct Write {
     /// if it saw none. See [`Refusal::Forgotten`].
     pub floor: Version,
     pub operation: Operation,
+    /// For a patch. The head refuses to put zeros in the place of lost bytes.
+    #[serde(default)]
+    pub part: crate::FilePart,
 }
 
 /// Why a replica did not do what it was asked.
@@ -164,7 +168,7 @@ pub enum Refusal {
     Unavailable,
     #[error("the chain has too few copies to take writes")]
     TooFewCopies,
-    #[error("the chunk does not exist")]
+    #[error("the chunk does not exist, or has lost its end")]
     Absent,
     #[error("the file has been fenced against this writer")]
     Fenced,

@@ -180,6 +180,8 @@ pub struct TargetReport {
     pub was_granted: Option<bool>,
     /// The previous release does not say.
     pub file_system: Option<FileSystem>,
+    /// Sent until the first grant, and for a table rebuild.
+    pub age: Option<crate::DriveAge>,
 }
 
 /// The file system that holds a drive. A lab's drives share one.

@@ -49,6 +49,9 @@ pub enum Feature {
     Preallocations,
     /// A file whose dirty tail cannot be trimmed may have an owner. An earlier client would grow it over those bytes.
     OwnedDirtyTails,
+    /// The manager records rollbacks, and meta when each file was last written, so that bytes which may be old give an
+    /// error. An earlier client would read them.
+    Doubts,
 }
 
 impl Feature {
@@ -61,6 +64,7 @@ impl Feature {
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
             Self::OwnedDirtyTails => FormatLevel(4),
+            Self::Doubts => FormatLevel(5),
         }
     }
 }

@@ -84,6 +84,12 @@ bugs! {
     DroppedHeirForgotten,
     /// So does an old copy, even if no better one is left.
     OldCopyForgotten,
+    /// A chain that resumes from a copy that may be behind gets an ordinary version, so clients ask meta nothing.
+    RollbackUnannounced,
+    /// A drive that has gone back in time counts as current until it left its chain.
+    OldCopyCurrentUntilEviction,
+    /// A rollback is undone once the chain stops waiting for the missing copies, whether or not it has merged them.
+    RollbackUndoneUnmerged,
     /// A chain waits to compare a replica for as long as that has no room for what it lacks.
     FullReplicaAwaited,
     /// After an outage, a drive that hangs counts as one that is up.
@@ -166,6 +172,20 @@ bugs! {
     RepairTakesReserve,
     /// The status counts a chain that withholds reads as read-only.
     OutageUnderstated,
+    /// Meta does not record where a file's write epoch ended.
+    LastWriteUnrecorded,
+    /// A file that is being written during a rollback counts as last written in the write epoch before.
+    OpenEpochUndoubted,
+    /// Meta judges a chunk before it has learnt of its chain's last rollback.
+    VerdictBeforeRollback,
+    /// A restored file shows what was written over it after the backup.
+    OverwriteSinceBackupServed,
+    /// A file with a gap still counts as dense, so that the gap reads as lost.
+    SparseFileTakenForDense,
+    /// The bytes that a dense file's chunk has lost are taken for zeros.
+    ShortChunkPadded,
+    /// A chunk that has grown again after a cut still counts as only cut.
+    RegrowthUnrecorded,
     /// The collector frees a chunk that a snapshot needs.
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
@@ -202,6 +222,21 @@ impl Bug {
         Self::NewChecksTooEarly,
         Self::LogFreedBeforeIndex,
         Self::NoRoomToFence,
+    ];
+
+    /// Those that `catena-sim` must catch in its seeds in which chains resume from older copies.
+    pub const FOR_ROLLBACKS: &[Self] =
+        &[Self::RollbackUnannounced, Self::OldCopyCurrentUntilEviction, Self::RollbackUndoneUnmerged];
+
+    /// Those that meta's own simulation must catch in its seeds with rollbacks and restores.
+    pub const FOR_DOUBTS: &[Self] = &[
+        Self::LastWriteUnrecorded,
+        Self::OpenEpochUndoubted,
+        Self::VerdictBeforeRollback,
+        Self::OverwriteSinceBackupServed,
+        Self::SparseFileTakenForDense,
+        Self::ShortChunkPadded,
+        Self::RegrowthUnrecorded,
     ];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.

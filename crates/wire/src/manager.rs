@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
-use catena_types::{Chain, ChainId, Era, FormatLevel, TargetId};
+use catena_types::{Chain, ChainId, ChainRollbacks, ChainVersion, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::chain_table::{KnownMembers, NumberedChains};
@@ -114,6 +114,9 @@ pub enum Request {
     },
     /// A meta leader renews its limit on the room that it may promise. Servers only. Answered by `Room` or `NotYet`.
     ClaimRoom(RoomClaim),
+    /// Asks what this volume must know of the rollbacks of up to [`MAX_CHAINS_ASKED`] chains. Servers and admins only.
+    /// Answered by `Rollbacks`.
+    Rollbacks(u32, Vec<ChainId>),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -164,6 +167,8 @@ pub enum Response {
     Overfull,
     /// Answers [`Request::ClaimRoom`].
     Room(Room),
+    /// Answers [`Request::Rollbacks`].
+    Rollbacks(Vec<ChainRollbacks>),
 }
 
 /// The kinds of server that elect a leader.
@@ -324,9 +329,12 @@ pub enum Admin {
     Resolve(Vec<ChainId>, Resolution),
     /// Raises the format level to this one, for good. Refused unless every node is known to work at it.
     Finalise(FormatLevel),
-    /// Brings unavailable chains back from their [`UnavailableChain::older_copies`]. The writes that those lack are
-    /// lost.
+    /// Brings chains back from whatever copies are up, even [`UnavailableChain::older_copies`]. The files that were written
+    /// after those were provably current are in doubt.
     TrustOlderCopies(Vec<ChainId>),
+    /// Makes clients ask meta before they use a chunk that one of these chains had at this version. A restore sends it for
+    /// the chains on which it has found chunks in doubt.
+    AnnounceDoubts(Vec<(ChainId, ChainVersion)>),
 }
 
 /// What the operator wants of a chain that has lost writes.

@@ -186,6 +186,10 @@ pub struct ChunkCopy {
     /// How this copy is checked.
     #[serde(default)]
     pub check_kind: CheckKind,
+    /// For a chunk that holds data.
+    pub in_place_change: Option<catena_types::InPlaceChange>,
+    /// For a fence. The previous release does not say.
+    pub fence: Option<catena_types::Epoch>,
 }
 
 /// Whether a copy's bytes match their checksums.

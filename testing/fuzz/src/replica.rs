@@ -112,8 +112,7 @@ impl Rig<'_> {
                     chunk,
                     epoch: Epoch(1),
                     floor: Version::default(),
-                    operation,
-                }));
+                    operation, part: Default::default() }));
             }
             Step::Read(target, chunk) => self.step(target, Event::Read { ticket, chain_version, chunk }),
             Step::Forge(from, to, message) => {

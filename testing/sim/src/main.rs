@@ -15,7 +15,8 @@ struct Arguments {
     seeds: u64,
     /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed. From
     /// 2000000000 on, drives stay full or hung after an outage, or the operator tries to abandon every chain. From
-    /// 3000000000 on, a chain is rebuilt from a member that has a corrupt block.
+    /// 3000000000 on, a chain is rebuilt from a member that has a corrupt block. From 4000000000 on, chains resume
+    /// from older copies.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Run just this seed.

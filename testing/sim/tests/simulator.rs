@@ -2,11 +2,12 @@
 
 use catena_sim::exhaustive::{QUICK_SCENES, explore};
 use catena_sim::seeded::{
-    Coverage, FIRST_AFTERMATH_SEED, FIRST_CORRUPTION_SEED, FIRST_OUTAGE_SEED, Path, campaign, run,
+    Coverage, FIRST_AFTERMATH_SEED, FIRST_CORRUPTION_SEED, FIRST_OUTAGE_SEED, FIRST_ROLLBACK_SEED, Path,
+    campaign, run,
 };
 
 /// The paths that need a fault which the seeds below `FIRST_OUTAGE_SEED` do not have.
-const OUTAGE_PATHS: [Path; 11] = [
+const OUTAGE_PATHS: [Path; 13] = [
     Path::SeveralRolledBack,
     Path::LostEverywhere,
     Path::LastMemberDestroyed,
@@ -18,6 +19,8 @@ const OUTAGE_PATHS: [Path; 11] = [
     Path::ServedBesideHung,
     Path::Abandoned,
     Path::RepairedFromFormerMember,
+    Path::LossInDoubt,
+    Path::RollbackUndone,
 ];
 
 #[test]
@@ -32,9 +35,12 @@ fn some_hundreds_of_seeds_pass_and_take_every_path() {
 #[test]
 fn some_hundreds_of_outages_pass_and_take_every_path_of_theirs() {
     let mut coverage = Coverage::default();
-    for (first, count) in
-        [(FIRST_OUTAGE_SEED, 400), (FIRST_AFTERMATH_SEED, 200), (FIRST_CORRUPTION_SEED, 100)]
-    {
+    for (first, count) in [
+        (FIRST_OUTAGE_SEED, 400),
+        (FIRST_AFTERMATH_SEED, 200),
+        (FIRST_CORRUPTION_SEED, 100),
+        (FIRST_ROLLBACK_SEED, 150),
+    ] {
         let sum = campaign(first..first + count, 2);
         assert_eq!(sum.failures, []);
         coverage.merge(&sum.coverage);
@@ -85,12 +91,14 @@ mod planted {
             .iter()
             .filter(|bug| !Bug::FOR_ORPHAN_MODEL.contains(bug) && !Bug::FOR_DRIVE_MODEL.contains(bug))
             .filter(|bug| !Bug::FOR_MODEL_TESTS.contains(bug))
+            .filter(|bug| !Bug::FOR_DOUBTS.contains(bug))
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
         {
             let first = match bug {
                 _ if Bug::FOR_OUTAGES.contains(&bug) => FIRST_OUTAGE_SEED,
                 _ if Bug::FOR_AFTERMATHS.contains(&bug) => FIRST_AFTERMATH_SEED,
                 _ if Bug::FOR_CORRUPTION.contains(&bug) => FIRST_CORRUPTION_SEED,
+                _ if Bug::FOR_ROLLBACKS.contains(&bug) => FIRST_ROLLBACK_SEED,
                 _ => 0,
             };
             let caught =

@@ -114,7 +114,7 @@ fn volume(subject: &Subject, from: Option<&Path>, store: &Location, replace: boo
     }
     damaged.iter().try_for_each(say)?;
     eprintln!(
-        "Volume {number} has {} again. Of those, {} (listed above) lost bytes after the backup, which now give EIO.\n\
+        "Volume {number} has {} again. Of those, {} (listed above) lost bytes or were overwritten after the backup, which now give EIO.\n\
          Start its meta servers. When you have checked the files, run 'catena restore finish --volume {number}'.",
         plural(files, "file"),
         damaged.len()

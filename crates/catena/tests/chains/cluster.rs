@@ -188,7 +188,7 @@ pub fn read_replica(lane: &mut Lane, route: Route, chunk: ChunkId) -> Result<Vec
 pub fn first_write(chunk: ChunkId, patch: Patch) -> Write {
     let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
     let operation = Operation::Patch { patch, create: true };
-    Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation }
+    Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation, part: Default::default() }
 }
 
 /// Replaces a chunk through the head of `chain`, with one attempt.

@@ -92,12 +92,16 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     assert!(String::from_utf8_lossy(&cluster.restore_table().stderr).contains("--replace"));
     cluster.for_all(Kind::Manager, |lab, node| lab.start(node));
     let volume = cluster.restore_part(&["volume", cluster.directory().root().to_str().unwrap()]);
-    assert_eq!(String::from_utf8_lossy(&volume.stdout), "/deleted\n/shortened\n", "{volume:?}");
+    assert_eq!(String::from_utf8_lossy(&volume.stdout), "/deleted\n/kept\n/shortened\n", "{volume:?}");
     cluster.for_all(Kind::Meta, |lab, node| lab.start(node));
     cluster.wait(Goal::FullyReplicated, Duration::from_secs(120)).unwrap();
     assert!(cluster.status().unwrap().revision > revision);
 
     assert_eq!(cluster.status().unwrap().releases.format_level, catena_types::FormatLevel::NEWEST);
+    let file = File::open(&client, "kept");
+    assert_eq!(file.try_read(0, 10), Err(libc::EIO), "it was overwritten after the backup");
+    file.close();
+    cluster.printed("accept", &["--path", "/kept"]);
     fill(&client, b"after the restore");
     assert_eq!(errno(client.lookup(emptied, b"old")), None);
     for client in [client, cluster.client()] {

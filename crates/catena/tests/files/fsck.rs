@@ -217,8 +217,13 @@ fn files_that_come_and_go_between_its_steps_raise_no_alarm() {
             read_log(&cluster)
         }
     };
-    let check =
-        Check { volumes: &[VolumeId(0)], load: &load, chunks: &chunks, reads_data: false, progress: &drop };
+    let check = Check {
+        volumes: &[VolumeId(0)],
+        load: &load,
+        chunks: &chunks,
+        depth: catena_meta::check::Depth::Indexes,
+        progress: &drop,
+    };
     let report = check.run().unwrap();
     assert!(report.findings.is_empty() && report.chunks == 2, "{report:?}");
 }

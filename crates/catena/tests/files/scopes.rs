@@ -179,7 +179,14 @@ fn begin_write(raw: &Raw, chain: &Chain, chunk: ChunkId, payload: &Payload) -> L
     let patch = Patch::replace(payload.bytes().len() as u32);
     let operation = catena_types::Operation::Patch { patch, create: true };
     let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
-    let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+    let write = Write {
+        request,
+        chunk,
+        epoch: Epoch(u64::MAX),
+        floor: Version::default(),
+        operation,
+        part: Default::default(),
+    };
     lane.send(&storage::Request::write(route, write, payload, CheckKind::Xxh3)).unwrap();
     lane
 }
@@ -251,8 +258,14 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
                 [(chunk, Delete, &b""[..]), (fence, Fence, b""), (chunk, patch, b"wrong")]
             {
                 let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
-                let write =
-                    Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+                let write = Write {
+                    request,
+                    chunk,
+                    epoch: Epoch(u64::MAX),
+                    floor: Version::default(),
+                    operation,
+                    part: Default::default(),
+                };
                 let payload = Payload::checksummed(0, bytes.into());
                 let request = storage::Request::write(route, write, &payload, CheckKind::Xxh3);
                 let is_own_patch = volume == 2 && operation == patch;
@@ -518,7 +531,14 @@ fn chunks_far_beyond_a_quota_are_refused_by_the_relay_too_and_hold_up_no_other_v
         catena_types::Operation::Patch { patch: Patch::replace(CONTENTS.len() as u32), create: true };
     eventually("the relay refuses", || {
         let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
-        let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+        let write = Write {
+            request,
+            chunk,
+            epoch: Epoch(u64::MAX),
+            floor: Version::default(),
+            operation,
+            part: Default::default(),
+        };
         let relayed = meta::RelayedWrite {
             write,
             checksums: Vec::new(),
@@ -585,7 +605,14 @@ fn a_limited_writer_cannot_fill_the_drives_indexes_with_fences_and_tombstones() 
     let inode = VolumeId(2).inode(1 << 40);
     for (chunk, operation) in [(ChunkId::fence_of(inode), Fence), (ChunkId { inode, ..chunk }, Delete)] {
         let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
-        let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
+        let write = Write {
+            request,
+            chunk,
+            epoch: Epoch(1),
+            floor: Version::default(),
+            operation,
+            part: Default::default(),
+        };
         let direct = storage::Request::Write { route, write, checksums: Vec::new(), checks: Vec::new() };
         assert!(!is_allowed(&mut lane, &direct, b"").unwrap(), "{operation:?} was stored");
         let write = Some(meta::RelayedWrite {

@@ -228,7 +228,14 @@ fn a_fence_waits_for_earlier_writes_and_refuses_later_ones() {
     let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
     let fence = ChunkId::fence_of(CHUNK.inode);
     let fence = rig.submit_write(
-        Write { request, chunk: fence, epoch: Epoch(2), floor, operation: Operation::Fence },
+        Write {
+            request,
+            chunk: fence,
+            epoch: Epoch(2),
+            floor,
+            operation: Operation::Fence,
+            part: Default::default(),
+        },
         "",
     );
     let late = rig.put((1, 3), chunk(1), "late");
@@ -242,7 +249,14 @@ fn the_only_member_takes_a_fence_once_it_has_no_heirs() {
     let mut rig = chain_holding("old");
     let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
     let chunk = ChunkId::fence_of(CHUNK.inode);
-    let fence = Write { request, chunk, epoch: Epoch(2), floor, operation: Operation::Fence };
+    let fence = Write {
+        request,
+        chunk,
+        epoch: Epoch(2),
+        floor,
+        operation: Operation::Fence,
+        part: Default::default(),
+    };
     rig.publish(&[0], None, &[1, 2]);
     let early = rig.submit_write(fence, "");
     assert_eq!(rig.answer(early), Some(Refused(Refusal::Unavailable)));
@@ -264,7 +278,17 @@ fn a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy(
         rig.publish(members, None, &[]);
         let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
         let chunk = ChunkId::fence_of(CHUNK.inode);
-        rig.submit_write(Write { request, chunk, epoch: Epoch(2), floor, operation: Operation::Fence }, "");
+        rig.submit_write(
+            Write {
+                request,
+                chunk,
+                epoch: Epoch(2),
+                floor,
+                operation: Operation::Fence,
+                part: Default::default(),
+            },
+            "",
+        );
         rig.chain.unreconciled = vec![TargetId(0)];
         rig.publish(members, Some((0, Live)), &[]);
         rig.pass(SECOND);

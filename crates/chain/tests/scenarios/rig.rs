@@ -179,7 +179,14 @@ impl Rig {
     ) -> Ticket {
         let request = RequestId { client: ClientId(client), sequence };
         self.submit_write(
-            Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation },
+            Write {
+                request,
+                chunk,
+                epoch: Epoch(1),
+                floor: Version::default(),
+                operation,
+                part: Default::default(),
+            },
             text,
         )
     }

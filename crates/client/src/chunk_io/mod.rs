@@ -53,12 +53,13 @@ impl ChunkIo {
         call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
     ) -> Result<T> {
         let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
-        let outcome = call(Deadline::within(FOR_EVER).unless(&cancelled).relaying_through(self));
+        let outcome =
+            call(Deadline::within(FOR_EVER).unless(&cancelled).relaying_through(self).judged_by(self));
         outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
     }
 
     /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
-    /// past the end of a chunk, are zeros.
+    /// past the end of a chunk, are zeros, unless the file is known to have had bytes there.
     pub fn fetch(&self, map: &[(Piece, Option<StoredChunk>)], into: &mut [u8]) -> Result<()> {
         self.fetch_stored(map, into).map(drop)
     }
@@ -80,19 +81,20 @@ impl ChunkIo {
         parts: impl Iterator<Item = (Piece, Option<StoredChunk>, &'a mut [u8])>,
         cancelled: &dyn Fn() -> bool,
     ) -> Result<u64> {
-        let (mut requests, mut stored_end) = (Vec::new(), 0);
+        let (mut requests, mut chunks, mut stored_end) = (Vec::new(), Vec::new(), 0);
         for (piece, chunk, part) in parts {
             match chunk {
                 Some(chunk) => {
-                    requests.push(catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, part))
+                    requests.push(catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, part));
+                    chunks.push(chunk);
                 }
                 None => part.fill(0),
             }
         }
         let outcomes =
             self.interruptibly_unless(cancelled, |deadline| self.chunks.read(&mut requests, deadline))?;
-        for (request, outcome) in requests.iter_mut().zip(outcomes) {
-            let bytes = complete(request, outcome)?;
+        for ((request, outcome), chunk) in requests.iter_mut().zip(outcomes).zip(chunks) {
+            let bytes = complete(chunk, request, outcome)?;
             if bytes > 0 {
                 stored_end = request.chunk.index * CHUNK + u64::from(request.offset) + bytes as u64;
             }
@@ -105,7 +107,7 @@ impl ChunkIo {
     pub fn fetch_coalesced(&self, piece: Piece, chunk: StoredChunk, into: &mut [u8]) -> Result<()> {
         let mut request = catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, into);
         let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
-        complete(&mut request, outcome).map(drop)
+        complete(chunk, &mut request, outcome).map(drop)
     }
 
     /// Changes a chunk that must exist already.
@@ -137,16 +139,21 @@ impl ChunkIo {
                 refusal: Refusal::Invalid,
             });
         }
-        let operation = Operation::Patch { patch, create };
+        let (operation, deadline) = (Operation::Patch { patch, create }, deadline.within_file(chunk.part));
         self.chunks.write(chunk.chain, chunk.id, epoch, operation, payload, deadline).map(drop)
     }
 }
 
 /// Zero-fills the buffer past the end of the chunk, and returns how many bytes the chunk supplied.
-fn complete(request: &mut catena_chunk_client::Piece<'_>, outcome: Outcome) -> Result<usize> {
+fn complete(
+    chunk: StoredChunk,
+    request: &mut catena_chunk_client::Piece<'_>,
+    outcome: Outcome,
+) -> Result<usize> {
     let Outcome::Filled { bytes, .. } = outcome else {
         return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));
     };
+    chunk.check_length(request.offset..request.offset + request.into.len() as u32, bytes)?;
     request.into[bytes..].fill(0);
     Ok(bytes)
 }

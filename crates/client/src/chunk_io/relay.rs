@@ -1,11 +1,11 @@
 //! Uses the meta leader as a relay to a chain that this host cannot reach, so that other hosts that need its files do
 //! not wait for the partition to end. All writes are relayed, and so are the reads that a flush depends on. Other reads
-//! wait, because they would saturate meta's link.
+//! wait, because they would saturate meta's link. Questions about chunks in doubt reach meta in the same way.
 
 use std::time::Duration;
 
-use catena_chunk_client::Relay;
-use catena_wire::meta::{self, RelayedWrite, Reply, Request, VolumeId};
+use catena_chunk_client::{Arbiter, Relay};
+use catena_wire::meta::{self, DoubtQuery, RelayedWrite, Reply, Request, Verdict, VolumeId};
 use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
 use rustix::io::Errno;
@@ -35,6 +35,15 @@ impl Relay for ChunkIo {
     }
 }
 
+impl Arbiter for ChunkIo {
+    fn judge(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> Option<Verdict> {
+        match self.ask_relay(VolumeId::of(query.chunk.inode), &Request::Judge(query), false, is_wanted)? {
+            Ok(Reply::Verdict(verdict)) => Some(verdict),
+            _ => None,
+        }
+    }
+}
+
 impl ChunkIo {
     /// As [`Self::fetch`], for a read that this host must finish before it can give up the file. Returns how many of
     /// the bytes came from the chunk.
@@ -56,6 +65,7 @@ impl ChunkIo {
             match self.ask_relay(VolumeId::of(chunk.id.inode), &request, true, &|| interrupt::check().is_ok())
             {
                 Some(Ok(Reply::RelayedBytes(bytes))) if bytes.len() <= into.len() => {
+                    chunk.check_length(piece.in_chunk(), bytes.len())?;
                     into[..bytes.len()].copy_from_slice(&bytes);
                     into[bytes.len()..].fill(0);
                     return Ok(bytes.len());

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use catena_types::{ChainId, ChunkId, InodeId, Origins, Place};
+use catena_types::{ChainId, ChunkId, FilePart, InodeId, Origins, Place};
 use catena_wire::meta::InodeInfo;
 
 use crate::{Error, Result};
@@ -15,6 +15,7 @@ use crate::{Error, Result};
 pub(crate) struct StoredChunk {
     pub chain: ChainId,
     pub id: ChunkId,
+    pub part: FilePart,
     is_frozen: bool,
 }
 
@@ -24,23 +25,40 @@ impl StoredChunk {
         self.is_frozen
     }
 
+    /// Fails if a read of `wanted` that got only `bytes` has met a loss. Otherwise the rest is a gap, or past the file's end.
+    pub fn check_length(self, wanted: Range<u32>, bytes: usize) -> Result<()> {
+        if self.part.lacks_bytes(wanted.start + bytes as u32, wanted.end) {
+            return Err(catena_chunk_client::Error::Short { chain: self.chain, chunk: self.id }.into());
+        }
+        Ok(())
+    }
+
     pub fn place(self) -> Place {
         Place { generation: self.id.generation, chain: self.chain }
     }
 }
 
-/// Which of a file's chunks are frozen, and which inodes created them. It comes with each grant of a layout.
+/// Which of a file's chunks are frozen, which inodes created them, and how long they must be. It comes with each grant of a layout.
 #[derive(Debug, Default)]
 pub(crate) struct FrozenChunks {
     below: u64,
     origins: Origins,
     /// See [`InodeInfo::lost`].
     lost: Vec<(u64, u64)>,
+    /// The size at the time of the grant. A file does not shrink while anyone has a lease on it.
+    size: u64,
+    is_dense: bool,
 }
 
 impl FrozenChunks {
     pub fn of(info: &InodeInfo) -> Self {
-        Self { below: info.frozen_below, origins: info.origins.clone(), lost: info.lost.clone() }
+        Self {
+            below: info.frozen_below,
+            origins: info.origins.clone(),
+            lost: info.lost.clone(),
+            size: info.attributes.size,
+            is_dense: info.is_dense,
+        }
     }
 
     /// Fails if a restore found any of these bytes lost. Their chunk would give zeros for them.
@@ -53,6 +71,12 @@ impl FrozenChunks {
 
     pub fn locate(&self, file: InodeId, index: u64, place: Place) -> StoredChunk {
         let id = self.origins.chunk(file, place, index);
-        StoredChunk { chain: place.chain, id, is_frozen: place.generation < self.below || id.inode != file }
+        let part = FilePart::of(self.size, index, self.is_dense);
+        StoredChunk {
+            chain: place.chain,
+            id,
+            part,
+            is_frozen: place.generation < self.below || id.inode != file,
+        }
     }
 }

@@ -42,12 +42,22 @@ impl Core {
         let Some(sends) = state.owner_at(epoch).map(|owner| owner.sends.clone()) else { return Ok(()) };
         let index = frozen.id.index;
         let placed = Guard::unlocked(state, || {
-            let hole = patch.offset..patch.offset + patch.length;
+            let start = patch.offset.min(patch.keep);
+            let hole = start..start + patch.length;
             let (mut copy, stored_bytes) = self.read_frozen(frozen, patch.keep, &[hole])?;
-            copy[patch.offset as usize..][..patch.length as usize].fill(0);
+            copy[start as usize..][..patch.length as usize].fill(0);
             let payload = Payload::checksummed(0, copy.freeze().slice(..stored_bytes));
             self.place_new_chunk(inode, epoch, index, payload, &sends)
         })?;
+        if patch.length == 0 {
+            // The copy ends where the hole begins. It gets its length back before any reader can find it.
+            let copy = state.frozen.locate(inode.id, index, placed.run.place(index));
+            Guard::unlocked(state, || {
+                self.io.interruptibly(|deadline| {
+                    self.io.patch(copy, epoch, patch, &Payload::default(), deadline)
+                })
+            })?;
+        }
         if let Some(behind) = state.write_behind().filter(|behind| Arc::ptr_eq(behind.sends, &sends)) {
             behind.outbox.end_send(index, Some(placed), behind.layout);
             self.advance(inode, state, index);

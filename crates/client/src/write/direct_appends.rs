@@ -260,7 +260,8 @@ impl DirectAppend {
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
         let create = placement.bound.place(piece.index) != Some(place);
         let patch = Patch::overwrite(piece.offset, piece.length);
-        let chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
+        let mut chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
+        chunk.part = catena_types::FilePart::before_append(placement.dense_size, piece.index);
         let payload = Payload::checksummed(piece.offset, bytes);
         let began = Instant::now();
         let gives_up = || create && self.should_move(place.chain, began.elapsed(), silence_timeout);

@@ -244,9 +244,10 @@ fn record_punch(state: &mut State) {
     state.owner.iter_mut().for_each(|owner| owner.punches += 1);
 }
 
+/// A hole that `reaches_end` takes no space. The chunk keeps its length, or it would count as having lost its end.
 fn zeros(piece: Piece, reaches_end: bool) -> (Patch, Payload) {
     if reaches_end {
-        return (Patch { keep: piece.offset, ..Patch::EMPTY }, Payload::default());
+        return (Patch { keep: piece.offset, offset: piece.in_chunk().end, length: 0 }, Payload::default());
     }
     let payload = Payload::checksummed(piece.offset, vec![0; piece.length as usize].into());
     (Patch::overwrite(piece.offset, piece.length), payload)

@@ -27,6 +27,7 @@ use tracing::{error, warn};
 use super::Planner;
 use super::record::AbsenteeStage::{Away, Diverged, Merging, Pausing};
 use super::record::{Absentee, AbsenteeStage, ChainRecord};
+use super::rollbacks::Resumption;
 
 /// The most chains that a warning names.
 const NAMED_CHAINS: usize = 10;
@@ -79,7 +80,7 @@ impl Planner {
 
     /// Returns `None` once the absentee's copy needs no more protection.
     fn next_stage(
-        &self,
+        &mut self,
         chain: &mut ChainRecord,
         absentee: Absentee,
         resolution: Option<Resolution>,
@@ -100,7 +101,7 @@ impl Planner {
         }
     }
 
-    fn evaluate_return(&self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
+    fn evaluate_return(&mut self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
         let Absentee { target, resumed_at, was_holder, .. } = absentee;
         let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
         let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
@@ -114,6 +115,7 @@ impl Planner {
         if chain.is_suspect {
             return Some(Away);
         }
+        self.resumptions.extend(is_proven.then_some(Resumption::ContradictedBy(target)));
         if !self.has_written_since(chain, absentee) && self.could_merge(chain, target) {
             return Some(Pausing);
         }
@@ -224,8 +226,7 @@ impl Planner {
             format!(
                 "Writes MAY have been lost on {count} chains ({names}): they resumed from copies that may be behind, \
                  or a drive that returned late from an outage held writes that the others lacked. Check that the drives \
-                 honour flushes and were not restored from snapshots, and check the files written just before the \
-                 outage. Run `catena lost-writes`."
+                 honour flushes and were not restored from snapshots. Run `catena fsck` and `catena lost-writes`."
             )
         })
     }

@@ -28,6 +28,7 @@ impl Planner {
             Admin::Abandon(chains) => self.abandon(chains),
             Admin::Trust(chains) => Ok(self.trust(chains, Trusted::Holders)),
             Admin::TrustOlderCopies(chains) => Ok(self.trust(chains, Trusted::OlderCopies)),
+            Admin::AnnounceDoubts(chains) => Ok(self.announce_doubts(chains)),
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
             Admin::Finalise(level) => self.finalise(*level),
@@ -219,6 +220,11 @@ impl Planner {
         for key in targets.chain(servers.map(|server| Key::Server(server.record.id))) {
             if !batch.is_full() {
                 batch.records.insert(key, None);
+                if let Key::Target(id) = key
+                    && self.departures.contains_key(&id)
+                {
+                    batch.records.insert(Key::Departures(id), None);
+                }
             }
         }
         let dropped = batch.records.iter().filter(|(_, record)| record.is_none());
@@ -227,7 +233,7 @@ impl Planner {
             Key::Target(id) => {
                 Some(self.fleet.host(*id)).filter(|server| server.dead).map(|server| server.record.id)
             }
-            Key::Chain(_) | Key::LineageId | Key::Volume(_) | Key::FormatLevel => None,
+            _ => None,
         }));
     }
 }

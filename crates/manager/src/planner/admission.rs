@@ -167,7 +167,9 @@ impl Planner {
             }));
         }
         for report in self.unrecorded(&heartbeat) {
-            batch.put(Record::Target(self.next_drive_incarnation(report, id, heartbeat.incarnation)));
+            let record = self.next_drive_incarnation(report, id, heartbeat.incarnation);
+            self.record_age(report, &record, batch);
+            batch.put(Record::Target(record));
             if let Some(before) = self.started_over_as(report, &heartbeat) {
                 batch.put(Record::Target(TargetRecord {
                     incarnation: !heartbeat.incarnation,

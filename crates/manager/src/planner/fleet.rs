@@ -486,9 +486,7 @@ impl Fleet {
                 self.server_mut(target.record.server).targets.remove(&id);
                 self.target_list.retain(|&other| other != id);
             }
-            Key::Chain(_) | Key::LineageId | Key::Volume(_) | Key::FormatLevel => {
-                unreachable!("{key:?} never goes away")
-            }
+            _ => unreachable!("{key:?} never goes away"),
         }
     }
 

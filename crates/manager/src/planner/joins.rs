@@ -165,7 +165,7 @@ impl Planner {
             && !self.suspects.blames(target.record.server)
     }
 
-    fn advance_joiner(&self, chain: &mut ChainRecord, membership: Membership, stage: JoinStage) {
+    fn advance_joiner(&mut self, chain: &mut ChainRecord, membership: Membership, stage: JoinStage) {
         if stage == JoinStage::Copying && !Bug::EarlyPromotion.is_on() {
             chain.joiner = Some((membership, JoinStage::Live));
             return;

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport, VolumeLineages};
-use catena_types::{ChainId, Era, Moment, TargetId};
+use catena_types::{ChainId, Era, Moment, TargetId, VolumeRevisions};
 use catena_wire::manager::Response;
 
 use super::record::{Key, Record};
@@ -109,6 +109,12 @@ impl Planner {
 
     fn latest_volume(&self, volume: u32) -> Option<Lineage> {
         self.lineages.noted.get(&volume).copied().or(self.volume(volume))
+    }
+
+    /// A moment that has passed, as late as this manager can tell.
+    pub(super) fn latest_revisions(&self) -> VolumeRevisions {
+        let lineages = self.lineages.volumes.iter().chain(&self.lineages.noted);
+        lineages.map(|(&volume, &lineage)| (volume, lineage)).collect()
     }
 
     /// Answers `NotYet` until the lineage has been committed, and then `Done`; or `Refused`. If a later lineage is

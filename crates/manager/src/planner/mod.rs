@@ -43,6 +43,8 @@
 //! | `lost_blocks` | Keeps the other copies of a chain whose members lack a block, and tells the members of them |
 //! | `admin` | Checks and records operators' orders |
 //! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
+//! | `departures` | Records until when each copy that has left its chain was current |
+//! | `rollbacks` | Records and announces that a chain has resumed from copies that may be behind |
 //! | `upgrade` | Tracks the nodes' releases, and raises the format level |
 //! | `status` | Builds the status, and the pages of the chain table that clients fetch |
 //! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
@@ -66,6 +68,7 @@
 mod absentees;
 mod admin;
 mod admission;
+mod departures;
 mod fleet;
 mod joins;
 mod leases;
@@ -78,6 +81,7 @@ mod rebuild;
 mod reconcile;
 mod record;
 mod reorder;
+mod rollbacks;
 mod room;
 mod space;
 mod standby;
@@ -93,7 +97,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::heartbeat::Heartbeat;
-use catena_types::{Chain, ChainId, ChainVersion, Moment, TargetId};
+use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::{Resolution, Response};
 
 use self::admission::Registration;
@@ -180,6 +184,12 @@ pub struct Planner {
     proven_successors: BTreeMap<ChainId, record::Membership>,
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
+    departures: BTreeMap<TargetId, departures::Departures>,
+    rollbacks: BTreeMap<ChainId, rollbacks::Rollbacks>,
+    /// What the review that is in progress has found.
+    resumptions: Vec<rollbacks::Resumption>,
+    /// Chains on which a restore has found chunks in doubt.
+    announcing: BTreeSet<ChainId>,
     /// The drive that was last allowed to give up its copies, and when.
     last_reformat: Option<(TargetId, Moment)>,
     suspects: Suspects,
@@ -254,6 +264,10 @@ impl Planner {
             trusting: BTreeMap::new(),
             proven_successors: BTreeMap::new(),
             resolving: BTreeMap::new(),
+            departures: BTreeMap::new(),
+            rollbacks: BTreeMap::new(),
+            resumptions: Vec::new(),
+            announcing: BTreeSet::new(),
             last_reformat: None,
             suspects: Suspects::default(),
             overview: Overview::default(),
@@ -361,9 +375,10 @@ impl Planner {
         self.advance(now);
         let batch = self.in_flight.take().expect("a batch was planned");
         for (key, record) in batch.records {
-            match record {
-                Some(record) => self.apply(record),
-                None => self.fleet.remove(key),
+            match (record, key) {
+                (Some(record), _) => self.apply(record),
+                (None, Key::Departures(target)) => _ = self.departures.remove(&target),
+                (None, _) => self.fleet.remove(key),
             }
         }
         for (server, heartbeat) in batch.admitted {
@@ -389,6 +404,8 @@ impl Planner {
             Record::LineageId(lineage_id) => self.lineages.lineage_id = lineage_id,
             Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
             Record::FormatLevel(level) => self.upgrade.level = level,
+            Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
+            Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);
@@ -480,7 +497,7 @@ impl Planner {
         } else {
             self.watched.remove(&id);
         }
-        if next != self.table[id].record {
+        if next != self.table[id].record || !self.resumptions.is_empty() || self.announcing.contains(&id) {
             self.propose(next, batch);
         }
     }
@@ -488,7 +505,8 @@ impl Planner {
     fn propose(&mut self, mut next: ChainRecord, batch: &mut Batch) {
         assert!(next.members.len() <= 1 || next.heirs.is_empty(), "only a lone member has heirs: {next:?}");
         batch.chain_count += 1;
-        next.version = ChainVersion(next.version.0 + 1);
+        self.record_leavers(&next, batch);
+        next.version = self.record_rollbacks(&next, batch);
         next.revision = self.table.revision() + batch.chain_count;
         self.fleet.account(self.table.get(next.id).map(|entry| &entry.record), &next);
         batch.put(Record::Chain(next));

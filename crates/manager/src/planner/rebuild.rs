@@ -9,17 +9,21 @@
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
 //! - A membership stays current only if its drive has had a grant from the lost manager since it was last opened.
 //!   Any other drive is admitted as a restart.
-//! - A chain is not restored while the drives that have not reported could have taken it further.
+//! - A chain is not restored while the drives that have not reported could have taken it further. If the operator
+//!   gives those up, the chain is [rolled back](super::rollbacks).
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::{Heartbeat, TargetReport};
-use catena_types::{Chain, ChainId, ChainVersion, Era, FormatLevel, TargetId, Version};
+use catena_types::{
+    Chain, ChainId, ChainVersion, Era, Feature, FormatLevel, TargetId, Version, VolumeRevisions,
+};
 use catena_wire::manager::Drives;
 
 use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
+use super::rollbacks::Rollbacks;
 
 /// Recorded for a process that has had no grant, so that it registers as any restarted process does.
 const EARLIER_INCARNATION: u64 = 0;
@@ -36,6 +40,7 @@ pub struct TableRebuild {
     /// The highest version of each.
     chains: BTreeMap<ChainId, Chain>,
     volumes: Vec<Record>,
+    rollbacks: BTreeMap<ChainId, Rollbacks>,
     era: Era,
     /// The highest that the backup or any drive has.
     format_level: FormatLevel,
@@ -58,6 +63,9 @@ impl TableRebuild {
                 }
                 Record::Volume(..) => rebuild.volumes.push(record),
                 Record::FormatLevel(level) => rebuild.format_level = level,
+                Record::Rollbacks(chain, rollbacks) => _ = rebuild.rollbacks.insert(chain, rollbacks),
+                // The drive may have gone back in time since the backup.
+                Record::Departures(..) => {}
             }
         }
         rebuild.discard_tokens_of_unproven(&holders);
@@ -122,21 +130,55 @@ impl TableRebuild {
     /// The holders that have not reported although their server has, if a chain may have gone on without the drives
     /// that have. A drive that was evicted while it was down still takes itself for a member.
     pub fn missing_drives(&self) -> Vec<Drives> {
+        let holders = self.missing_holders().into_iter();
+        let drives = holders.filter_map(|(_, id, address)| Some((id, self.place_of(id, address)?)));
+        BTreeMap::from_iter(drives).into_values().collect()
+    }
+
+    /// The holders that have not reported, in the chains that may have gone on without those that have.
+    fn missing_holders(&self) -> Vec<(ChainId, TargetId, Option<SocketAddr>)> {
         let reported: BTreeSet<_> = self.reports().map(|report| report.id).collect();
         let on_record = self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.id);
         let in_chains = self.chains.values().flat_map(Chain::write_path).map(|member| member.target);
         let silent: BTreeSet<_> = on_record.chain(in_chains).filter(|id| !reported.contains(id)).collect();
         // A later version that took writes had `min_copies` members, each of which knows it.
         let doubtful = self.chains.values().filter(|chain| silent.len() >= usize::from(chain.min_copies));
-        let mut missing = BTreeMap::new();
+        let mut missing = Vec::new();
         for chain in doubtful {
             let members = chain.members.iter().map(|member| (member.target, Some(member.address)));
             let holders = members.chain(chain.heirs.iter().chain(&chain.unreconciled).map(|&id| (id, None)));
             for (id, address) in holders.filter(|(id, _)| !reported.contains(id)) {
-                missing.extend(self.place_of(id, address).map(|drive| (id, drive)));
+                missing.push((chain.id, id, address));
             }
         }
-        missing.into_values().collect()
+        missing
+    }
+
+    /// Carries the chains' rollbacks into the new era, and adds one for each chain that may have gone on without the
+    /// drives that have reported.
+    fn rollback_records(&mut self, chains: &mut [ChainRecord], behind: &BTreeSet<ChainId>) -> Vec<Record> {
+        let mut current_until = BTreeMap::<ChainId, VolumeRevisions>::new();
+        for age in self.reports().filter_map(|report| report.age.as_ref()) {
+            for &chain in age.member_of.iter().filter(|chain| behind.contains(chain)) {
+                let moment = current_until.entry(chain).or_insert_with(|| age.recorded_at.clone());
+                *moment = moment.earliest(&age.recorded_at);
+            }
+        }
+        let mut records = Vec::new();
+        for chain in chains.iter_mut().filter(|_| self.format_level.allows(Feature::Doubts)) {
+            let known = self.chains.get(&chain.id).map(|known| known.version).unwrap_or_default();
+            let mut rollbacks = self.rollbacks.remove(&chain.id).unwrap_or_default().rebuilt(known);
+            let at = chain.version.next_rollback();
+            if behind.contains(&chain.id) {
+                rollbacks.push(at, current_until.remove(&chain.id).unwrap_or_default(), Vec::new());
+                chain.may_have_lost_writes = true;
+            }
+            if !rollbacks.is_empty() {
+                chain.version = at;
+                records.push(Record::Rollbacks(chain.id, rollbacks));
+            }
+        }
+        records
     }
 
     /// Where a drive was, if its server has reported. The backup does not know a drive that was added later.
@@ -160,12 +202,14 @@ impl TableRebuild {
             );
         }
         let era = self.era.next()?;
+        let behind = BTreeSet::from_iter(self.missing_holders().into_iter().map(|(chain, ..)| chain));
         self.targets.values_mut().for_each(|target| {
             (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
         });
         let backup = self.targets.clone();
         self.heard.clone().values().for_each(|heartbeat| self.add_server(heartbeat, &backup));
-        let chains = self.chain_records(era);
+        let mut chains = self.chain_records(era);
+        let rollbacks = self.rollback_records(&mut chains, &behind);
         let servers = self.servers.into_values().map(Record::Server);
         let targets = self.targets.into_values().map(Record::Target);
         let mut records: Vec<_> =
@@ -173,7 +217,7 @@ impl TableRebuild {
         records.extend(
             (self.format_level > FormatLevel::FIRST).then_some(Record::FormatLevel(self.format_level)),
         );
-        records.extend(self.volumes.into_iter().chain([Record::LineageId(self.lineage_id)]));
+        records.extend(self.volumes.into_iter().chain(rollbacks).chain([Record::LineageId(self.lineage_id)]));
         Ok((era, records))
     }
 

@@ -91,15 +91,17 @@ impl Planner {
     }
 
     /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.
-    pub(super) fn count_comparison(&self, chain: &mut ChainRecord, joiner: TargetId) {
+    pub(super) fn count_comparison(&mut self, chain: &mut ChainRecord, joiner: TargetId) {
         chain.is_suspect &= !self.is_proven(chain, joiner);
         // The other drives of this chain are known to have lost writes, and nothing shows that the member has not.
         let are_all_old = self.expected_replicas(chain).all(|replica| self.fleet.is_old_copy(replica));
-        chain.may_have_lost_writes |= chain.is_suspect && chain.members.len() == 1 && are_all_old;
+        if chain.is_suspect && chain.members.len() == 1 && are_all_old {
+            self.roll_back(chain, self.members_current_until(chain), Vec::new());
+        }
     }
 
     /// Like [`Self::count_comparison`], for a joiner that had no room for what it lacks. The chain stops waiting for it.
-    pub(super) fn count_comparison_without_room(&self, chain: &mut ChainRecord, joiner: TargetId) {
+    pub(super) fn count_comparison_without_room(&mut self, chain: &mut ChainRecord, joiner: TargetId) {
         if chain.is_unreconciled(joiner) && !chain.has_absentee(joiner) {
             self.count_comparison(chain, joiner);
             chain.add_compared(joiner);

@@ -7,6 +7,9 @@ use catena_types::heartbeat::{Lineage, TargetReport};
 use catena_types::{Chain, ChainId, ChainVersion, FormatLevel, JoinStage, Joiner, Member, TargetId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::departures::Departures;
+use super::rollbacks::Rollbacks;
+
 /// A record to write, or to delete if `record` is `None`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
@@ -23,6 +26,8 @@ pub enum Key {
     LineageId,
     Volume(u32),
     FormatLevel,
+    Departures(TargetId),
+    Rollbacks(ChainId),
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -38,6 +43,10 @@ pub enum Record {
     Volume(u32, Lineage),
     /// The cluster's format level. The first level has no record, since releases from before levels cannot read one.
     FormatLevel(FormatLevel),
+    /// Until when a target's copies were current. Needs `Feature::Doubts`.
+    Departures(TargetId, Departures),
+    /// Needs `Feature::Doubts`.
+    Rollbacks(ChainId, Rollbacks),
 }
 
 impl Record {
@@ -49,6 +58,8 @@ impl Record {
             Self::LineageId(_) => Key::LineageId,
             Self::Volume(volume, _) => Key::Volume(*volume),
             Self::FormatLevel(_) => Key::FormatLevel,
+            Self::Departures(target, _) => Key::Departures(*target),
+            Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
         }
     }
 }
@@ -68,6 +79,8 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
                     && chain.is_possible()
                     && chain.targets().all(|target| keys.contains(&Key::Target(target)))
             }
+            Record::Departures(target, _) => keys.contains(&Key::Target(*target)),
+            Record::Rollbacks(chain, _) => keys.contains(&Key::Chain(*chain)),
             Record::Server(_) | Record::LineageId(_) | Record::Volume(..) | Record::FormatLevel(_) => true,
         };
         !(fits && keys.insert(record.key()))

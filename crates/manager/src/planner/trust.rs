@@ -4,25 +4,29 @@
 //! - An unproven chain stops waiting for its other holders (`reconcile`).
 //! - If no member can serve, the best copy that is up takes the chain over, and the others are compared with it.
 //!   It may be a former holder, which is a dropped heir or an old copy. With `Admin::TrustOlderCopies` it may be any
-//!   drive that has chunks of the chain. Either way the chain gets the warning that writes may have been lost.
+//!   drive that has chunks of the chain.
+//!
+//! The chain is [rolled back](super::rollbacks) unless the operator says that the copies are current, and nothing shows
+//! otherwise.
 //!
 //! So while any copy is up, there is a command that brings its chain back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ChainId, TargetId};
+use catena_types::{ChainId, TargetId, VolumeRevisions};
 use catena_wire::manager::{Response, UnprovenChain};
 
 use super::Planner;
 use super::record::{ChainRecord, Membership};
+use super::rollbacks::Resumption;
 
 /// Which copies the operator lets a chain resume from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Trusted {
-    /// Those that were holders when the chain last took writes.
+    /// Those that were holders when the chain last took writes. The operator says that their drives have lost nothing.
     Holders,
-    /// Also those that left while it went on taking writes.
+    /// Any, even those that left while it went on taking writes.
     OlderCopies,
 }
 
@@ -42,22 +46,40 @@ impl Planner {
         let trusted = self.trusting.remove(&chain.id)?;
         let copies = self.last_resorts(chain, trusted);
         let Some(&successor) = copies.first() else {
-            // Such a drive will now be reformatted, so this is the last chance to warn.
-            let is_ahead = |it: &Membership| self.is_damaged_drive_ahead(chain, it.target) == Some(true);
-            chain.may_have_lost_writes |= chain.is_suspect && chain.unreconciled.iter().any(is_ahead);
-            chain.is_suspect = false;
+            if chain.is_suspect {
+                // Such a drive will now be reformatted, so this is the last chance to notice.
+                let is_ahead = |it: &Membership| self.is_damaged_drive_ahead(chain, it.target) == Some(true);
+                let is_behind = trusted == Trusted::OlderCopies || chain.unreconciled.iter().any(is_ahead);
+                let missing = is_behind.then(|| self.uncompared_holders(chain).collect());
+                self.resume(chain, self.members_current_until(chain), missing);
+            }
             return None;
         };
-        let is_behind = self.may_be_behind(chain, successor);
+        let is_behind = trusted == Trusted::OlderCopies || self.may_be_behind(chain, successor);
+        let holders = chain.holders().filter(|_| !chain.is_suspect).chain(self.uncompared_holders(chain));
+        let missing = Vec::from_iter(holders.filter(|holder| holder.target != successor));
         if self.take_over(chain, successor) {
             self.trusting.insert(chain.id, trusted);
             return Some(true);
         }
         copies[1..].iter().for_each(|&copy| chain.add_former_holder(copy));
         self.await_former_holders(chain);
-        chain.is_suspect = false;
-        chain.may_have_lost_writes |= is_behind;
+        self.resume(chain, self.all_current_until(chain.id, copies), is_behind.then_some(missing));
         Some(false)
+    }
+
+    /// Ends the chain's wait. If it may be behind, `missing` has the copies that have what it may lack.
+    fn resume(
+        &mut self,
+        chain: &mut ChainRecord,
+        current_until: VolumeRevisions,
+        missing: Option<Vec<Membership>>,
+    ) {
+        chain.is_suspect = false;
+        match missing {
+            Some(missing) => self.roll_back(chain, current_until, missing),
+            None => self.resumptions.push(Resumption::VouchedFor(current_until)),
+        }
     }
 
     /// The copies that could take over a chain which nothing else will bring back, best first.
@@ -66,14 +88,16 @@ impl Planner {
             return Vec::new();
         }
         let mut copies = BTreeSet::from_iter(other_holders(chain));
-        if trusted == Trusted::OlderCopies {
+        if trusted == Trusted::OlderCopies && !copies.iter().any(|&target| self.is_usable(target)) {
             let older =
                 self.fleet.targets.values().filter(|it| it.report.chain_inventory(chain.id).is_some());
             copies.extend(older.map(|target| target.record.id));
         }
         let mut copies = Vec::from_iter(copies.into_iter().filter(|&target| self.is_usable(target)));
         copies.sort_by_key(|&target| {
-            (self.may_be_behind(chain, target), Reverse(self.newest_on(target, chain.id)))
+            // A copy of unknown age is most likely a joiner's, which is recent but incomplete.
+            let is_undated = self.current_until(target, chain.id).is_none();
+            (self.may_be_behind(chain, target), is_undated, Reverse(self.newest_on(target, chain.id)))
         });
         copies
     }

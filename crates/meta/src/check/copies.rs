@@ -38,7 +38,7 @@ pub type Answers<T> = Vec<(TargetId, T)>;
 
 impl Inspector<'_> {
     /// Calls `see` for each chunk that some member has, fences aside.
-    pub fn scan(self, chain: ChainId, scan: &mut Scan, mut see: impl FnMut(ChunkId)) -> Result<(), Error> {
+    pub fn scan(self, chain: ChainId, scan: &mut Scan, mut see: impl FnMut(&ChunkCopy)) -> Result<(), Error> {
         let (deadline, mut after) = (if self.reads_data { TIMEOUT_FOR_DATA } else { TIMEOUT }, None);
         loop {
             let pages = self.chunks.inspect(chain, after, self.reads_data, Deadline::within(deadline))?;
@@ -47,7 +47,7 @@ impl Inspector<'_> {
             after = pages.iter().filter_map(|(_, page)| page.continue_after).min();
             for (chunk, copies) in align(&pages, after) {
                 if !chunk.is_fence() {
-                    see(chunk);
+                    see(&copies[0].1);
                     scan.chunks += 1;
                     scan.copies += copies.len() as u64;
                 }

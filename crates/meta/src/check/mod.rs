@@ -9,9 +9,10 @@
 //! - A chunk is *missing* if a state of the volume names it, then no member has it, and then a later state still
 //!   names it. A chunk that leaves a layout never returns to it, so it was named all the while.
 //! - A chunk is *orphaned* if it is on a chain both before and after a state that does not refer to it.
-//! - For copies, see `copies`.
+//! - For copies, see `copies`. For chunks that are short or in doubt, see `doubts`.
 
 mod copies;
+mod doubts;
 mod expected;
 mod state;
 #[cfg(test)]
@@ -22,11 +23,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
 use catena_chunk_client::ChunkClient;
-use catena_types::{ChainId, ChunkId, InodeId, TargetId};
+use catena_types::{ChainId, ChunkId, Epoch, InodeId, TargetId};
 use catena_wire::meta::VolumeId;
+use catena_wire::storage::ChunkCopy;
 use serde::Serialize;
 
 use self::copies::{Inspector, Scan};
+use self::doubts::Contents;
 pub(crate) use self::expected::Expected;
 use self::state::{ChunkStatus, VolumeState};
 use crate::restore::Image;
@@ -38,10 +41,12 @@ const THREADS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
-    /// A layout names a chunk that no member has, or bytes of it are recorded as lost.
+    /// A layout names a chunk that no member has, or that lacks some of its file's bytes.
     Missing,
     /// A copy fails its checksums, and could not be repaired.
     Corrupt,
+    /// A chunk may hold other bytes than were last written, after a rollback of its chain or a restore.
+    InDoubt,
     /// Members serve different versions of a chunk, or different bytes as one version.
     Divergent,
     /// An entry names an inode that does not exist, or is not what the entry says.
@@ -98,6 +103,20 @@ pub struct Report {
     pub findings: Vec<Finding>,
     /// Chains that did not answer, and why. Nothing is known of their chunks.
     pub unchecked: BTreeMap<ChainId, String>,
+    /// For each volume that has doubts, when it noticed the last one that the check has covered.
+    #[serde(skip)]
+    pub doubts_noticed: BTreeMap<VolumeId, Epoch>,
+}
+
+/// How much of the chains a check looks at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// The indexes of the chains on which a chunk may be in doubt.
+    ChainsInDoubt,
+    /// The indexes of all chains, with their versions and checksums.
+    Indexes,
+    /// Also every byte of every copy, read from its drive.
+    Data,
 }
 
 /// The inputs of one run of `catena fsck`.
@@ -108,8 +127,7 @@ pub struct Check<'a> {
     pub load: &'a dyn Fn(VolumeId) -> Result<Image>,
     /// A client with an admin's credentials and the whole chain table.
     pub chunks: &'a ChunkClient,
-    /// Have every byte of every copy read from its drive, and not only the checksums.
-    pub reads_data: bool,
+    pub depth: Depth,
     /// Called with a line of text for the operator as the check advances.
     pub progress: &'a (dyn Fn(String) + Sync),
 }
@@ -122,6 +140,9 @@ struct Results {
     findings: BTreeMap<(Flaw, InodeId), Finding>,
     /// The chunks that readers cannot rely on.
     damaged: BTreeMap<Flaw, BTreeSet<ChunkId>>,
+    contents: Contents,
+    /// The chunks that looked short.
+    short: Vec<Suspect>,
 }
 
 impl Check<'_> {
@@ -135,10 +156,14 @@ impl Check<'_> {
             lost.into_iter().for_each(|chunk| results.add_chunk(Flaw::Missing, chunk));
             expected.add(&state.tree);
             results.report.inodes += state.tree.inodes.len() as u64;
+            results.contents.add(volume, state.tree);
         }
+        results.report.doubts_noticed = results.contents.last_noticed();
         let unnamed = self.scan_chains(&expected, &mut results);
         let mut unseen = expected.unseen();
-        unseen.retain(|(chain, _)| !results.report.unchecked.contains_key(chain));
+        unseen.retain(|&(chain, _)| {
+            self.covers(chain, &results) && !results.report.unchecked.contains_key(&chain)
+        });
         drop(expected);
 
         for &volume in self.volumes {
@@ -158,30 +183,46 @@ impl Check<'_> {
         Ok(VolumeState::new(volume, (self.load)(volume)?.into_tree()))
     }
 
+    fn covers(&self, chain: ChainId, results: &Results) -> bool {
+        self.depth != Depth::ChainsInDoubt || results.contents.has_doubts(chain)
+    }
+
     fn inspector(&self) -> Inspector<'_> {
-        Inspector { chunks: self.chunks, reads_data: self.reads_data }
+        Inspector { chunks: self.chunks, reads_data: self.depth == Depth::Data }
     }
 
     /// Returns the chunks that were not expected.
     fn scan_chains(&self, expected: &Expected, results: &mut Results) -> Vec<Suspect> {
+        let all = (0..self.chunks.chain_count()).map(ChainId);
         let (chains, done) =
-            (Vec::from_iter((0..self.chunks.chain_count()).map(ChainId)), AtomicUsize::new(0));
-        let (inspector, progress) = (self.inspector(), self.progress);
+            (Vec::from_iter(all.filter(|&it| self.covers(it, results))), AtomicUsize::new(0));
+        let (inspector, progress, contents) = (self.inspector(), self.progress, &results.contents);
         let scans = in_parallel(&chains, THREADS, |&chain| {
-            let (mut scan, mut unnamed) = (Scan::default(), Vec::new());
-            let see = |chunk| unnamed.extend((!expected.see(chain, chunk)).then_some((chain, chunk)));
+            let (mut scan, [mut unnamed, mut in_doubt, mut short]) =
+                (Scan::default(), [const { Vec::new() }; 3]);
+            let see = |copy: &ChunkCopy| {
+                let suspect = (chain, copy.chunk);
+                if expected.see(chain, copy.chunk) {
+                    in_doubt.extend(contents.is_in_doubt(chain, copy).then_some(suspect));
+                    short.extend(contents.looks_short(copy).then_some(suspect));
+                } else {
+                    unnamed.push(suspect);
+                }
+            };
             let outcome = inspector.scan(chain, &mut scan, see);
             progress(format!("{} of {} chains", done.fetch_add(1, Relaxed) + 1, chains.len()));
-            (chain, scan, unnamed, outcome)
+            (chain, scan, [unnamed, in_doubt, short], outcome)
         });
         let mut all_unnamed = Vec::new();
-        for (chain, scan, unnamed, outcome) in scans {
+        for (chain, scan, [unnamed, in_doubt, short], outcome) in scans {
             results.report.chunks += scan.chunks;
             results.report.copies += scan.copies;
             results.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
             scan.flaws
                 .into_iter()
                 .for_each(|((flaw, chunk), targets)| results.add(flaw, Site { chain, chunk, targets }));
+            in_doubt.into_iter().for_each(|suspect| results.add_chunk(Flaw::InDoubt, suspect));
+            results.short.extend(short);
             all_unnamed.extend(unnamed);
         }
         all_unnamed
@@ -195,10 +236,18 @@ impl Check<'_> {
         mut unnamed: Vec<Suspect>,
         results: &mut Results,
     ) -> Result<()> {
-        if unseen.is_empty() && unnamed.is_empty() && results.inodes_of(volume).is_empty() {
+        let short = Vec::from_iter(results.short.extract_if(.., |it| VolumeId::of(it.1.inode) == volume));
+        if [&unseen, &unnamed, &short].iter().all(|it| it.is_empty()) && results.inodes_of(volume).is_empty()
+        {
             return Ok(());
         }
         let mut state = self.state(volume)?;
+        for (chain, chunk) in short {
+            let is_known = results.damaged.get(&Flaw::Missing).is_some_and(|it| it.contains(&chunk));
+            if !is_known && results.contents.is_short(&state.tree, chain, chunk) {
+                results.add_chunk(Flaw::Missing, (chain, chunk));
+            }
+        }
         unnamed
             .retain(|&suspect| matches!(state.status(suspect), ChunkStatus::Orphaned | ChunkStatus::Stray));
         for suspect in self.filter_by_existence(true, &unnamed, results) {

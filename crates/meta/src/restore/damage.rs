@@ -1,155 +1,124 @@
-//! Compares a restored tree with the chains.
+//! Decides which chunks of a restored tree no longer have the bytes that they had at the backup, and records that.
 //!
-//! A chunk that has been deleted needs no help: reading it is an error. But a chunk that has been
-//! *shortened*, by a truncation after the backup, would read as zeros, just as the end of a sparse chunk
-//! does. The two differ in that a chunk is shortened only behind a new fence. The file's record then lists the bytes
-//! that the chunk lacks, and the rest of the chunk stays readable.
+//! - A chunk that has been deleted needs no record: reading it is an error.
+//! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
+//! - A chunk that has been overwritten is in doubt.
+//!
+//! Each chunk says when it was last [changed in place](InPlaceChange), so none of this is a guess.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
-use catena_chunk_client::{ChunkClient, Deadline, Error, Outcome, Piece};
 use catena_types::{
-    CHUNK_BYTES, ChainId, ChunkId, Epoch, Feature, InodeId, Layout, Operation, Patch, Payload, Place,
-    Refusal, Run,
+    CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Epoch, Era, Feature, FilePart, InPlaceChange, InodeId,
+    Layout, Place, Run,
 };
-use catena_wire::meta::{Name, VolumeId};
-use catena_wire::storage::MAX_LISTED;
+use catena_wire::storage::ChunkCopy;
 
-use crate::check::Expected;
-use crate::tree::{Change, Tree};
-use crate::worker::in_parallel;
+use crate::tree::{Cause, Change, Doubt, LastWrite, Tree};
 
-const THREADS: usize = 32;
-const TIMEOUT: Duration = Duration::from_secs(30);
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
 
-/// Returns the paths of the files, live or in snapshots, that have lost bytes. Those now read as an error. `epoch` is the
-/// last that was used before the backup began.
-pub fn find_damage(
-    tree: &mut Tree,
-    volume: VolumeId,
-    epoch: Epoch,
-    chunks: &ChunkClient,
-) -> Result<Vec<Name>> {
-    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
-    let search = DamageSearch { tree, volume, epoch, chunks, expected: Expected::of(tree) };
-    let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
-    let shortened = in_parallel(&chains, THREADS, |&chain| search.search(chain)).into_iter();
-    let shortened = shortened.collect::<Result<Vec<_>, _>>();
-    let shortened =
-        shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
-
-    let mut damaged = BTreeSet::from_iter(search.expected.unseen().into_iter().map(|(_, chunk)| chunk));
-    damaged.extend(shortened.iter().map(|it| it.chunk));
-    damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
-    let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
-    shortened.into_iter().for_each(|shortened| record_loss(tree, shortened));
-    Ok(paths)
+/// When a backup was taken, in epochs.
+pub struct BackupTime {
+    latest: Epoch,
+    /// The write epochs that were in progress.
+    open: BTreeMap<InodeId, Epoch>,
+    /// Storage servers that record no changes in place may have run since.
+    pub predates_records: bool,
 }
 
-/// A chunk that lacks some of its file's bytes.
+/// A chunk that has changed since the backup.
 #[derive(Clone)]
-struct Shortened {
-    chain: ChainId,
-    chunk: ChunkId,
+pub struct Damage {
+    pub chain: ChainId,
+    pub chunk: ChunkId,
+    /// The bytes of the file that are past the chunk's end. May be empty.
     lost: Range<u64>,
+    pub is_overwritten: bool,
 }
 
-fn record_loss(tree: &mut Tree, Shortened { chain, chunk: ChunkId { inode, index, .. }, lost }: Shortened) {
+impl BackupTime {
+    /// `tree` is as the backup has it, and `latest` is the last epoch that was used before the backup began.
+    pub fn of(tree: &Tree, latest: Epoch) -> Self {
+        let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
+        Self { latest, open, predates_records: !tree.format_level.allows(Feature::Doubts) }
+    }
+
+    /// For a chunk that the tree names. `change` is its last change in place.
+    pub fn damage(
+        &self,
+        tree: &Tree,
+        chain: ChainId,
+        copy: &ChunkCopy,
+        change: InPlaceChange,
+    ) -> Option<Damage> {
+        let (chunk, InPlaceChange::Cut(epoch) | InPlaceChange::Overwritten(epoch)) = (copy.chunk, change);
+        let file = tree.inodes.get(&chunk.inode)?;
+        // Nobody changes a frozen chunk. Any other chunk that a layout names belongs to a live file.
+        let may_have_changed = file.layout.place(chunk.index)?.generation == chunk.generation
+            && chunk.generation >= tree.frozen_below(chunk.inode)
+            && (epoch > self.latest || self.open.get(&chunk.inode) == Some(&epoch));
+        let start = chunk.index * u64::from(CHUNK_BYTES);
+        let length = FilePart::of(file.record.size, chunk.index, false).length;
+        let is_overwritten =
+            matches!(change, InPlaceChange::Overwritten(_)) && tree.format_level.allows(Feature::Doubts);
+        // A sparse file's chunk may always have been short, and the doubt covers its end too.
+        let end = if is_overwritten && !file.last_write.is_dense() { copy.length } else { length };
+        let lost = start + u64::from(copy.length)..start + u64::from(end);
+        (may_have_changed && (is_overwritten || !lost.is_empty())).then_some(Damage {
+            chain,
+            chunk,
+            lost,
+            is_overwritten,
+        })
+    }
+}
+
+impl Damage {
+    pub fn record_all(mut all: Vec<Self>, tree: &mut Tree) {
+        all.sort_by_key(|it| it.chunk);
+        for of_file in all.chunk_by(|one, next| one.chunk.inode == next.chunk.inode) {
+            record_overwritten(tree, of_file[0].chunk.inode, of_file);
+            record_lost(tree, of_file[0].chunk.inode, of_file);
+        }
+    }
+}
+
+fn record_overwritten(tree: &mut Tree, inode: InodeId, damage: &[Damage]) {
+    let overwritten = damage.iter().filter(|it| it.is_overwritten);
+    let mut chunks = BTreeSet::from_iter(overwritten.map(|it| (it.chunk.generation, it.chunk.index)));
+    if !chunks.is_empty() {
+        let mut history = tree.write_histories.get(&inode).cloned().unwrap_or_default();
+        chunks.extend(history.changed_since_backup);
+        history.changed_since_backup = chunks.into_iter().collect();
+        tree.apply(Change::WriteHistory { inode, history: Some(history) });
+    }
+}
+
+fn record_lost(tree: &mut Tree, inode: InodeId, damage: &[Damage]) {
+    let shortened = damage.iter().filter(|it| !it.lost.is_empty());
+    let last_write = tree.inodes[&inode].last_write;
+    if last_write.is_dense() && shortened.clone().next().is_some() {
+        // The record says exactly which bytes are lost, so the file may be written beyond them.
+        tree.apply(Change::LastWrite { inode, last_write: LastWrite::new(last_write.revision(), false) });
+    }
     if tree.format_level.allows(Feature::LostRanges) {
         let mut record = tree.inodes[&inode].record.clone();
-        record.set_detail(true, [record.lost(), vec![lost]].concat());
+        record
+            .set_detail(true, record.lost().into_iter().chain(shortened.map(|it| it.lost.clone())).collect());
         tree.apply(Change::Inode { inode, record: Some(record) });
     } else {
-        let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
-        tree.apply(Change::Layout { inode, unbound: 0..0, bound });
+        let lost =
+            |it: &Damage| Run::single(it.chunk.index, Place { generation: LOST_GENERATION, chain: it.chain });
+        tree.apply(Change::Layout { inode, unbound: 0..0, bound: Layout::from_iter(shortened.map(lost)) });
     }
 }
 
-struct DamageSearch<'a> {
-    tree: &'a Tree,
-    volume: VolumeId,
-    epoch: Epoch,
-    chunks: &'a ChunkClient,
-    expected: Expected,
-}
-
-impl DamageSearch<'_> {
-    /// Notes the chain's chunks as seen, and returns those that have been shortened.
-    fn search(&self, chain: ChainId) -> Result<Vec<Shortened>, Error> {
-        let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
-        let (mut of_file, mut shortened) = (Vec::<ChunkId>::new(), Vec::new());
-        while after.is_some_and(|chunk| chunk.inode <= self.volume.last_inode()) {
-            let page = self.chunks.list(chain, after, MAX_LISTED, Deadline::within(TIMEOUT))?;
-            after = page.last().copied();
-            for chunk in page {
-                if of_file.first().is_some_and(|first| first.inode != chunk.inode) {
-                    of_file.clear();
-                }
-                // A fence comes after its file's chunks.
-                if self.expected.see(chain, chunk) {
-                    of_file.extend(self.could_be_shortened(chunk).then_some(chunk));
-                } else if chunk.is_fence()
-                    && !of_file.is_empty()
-                    && self.was_fenced_since(chain, chunk.inode)?
-                {
-                    for &chunk in &of_file {
-                        let lost = self.lost_bytes(chain, chunk)?;
-                        shortened.extend(lost.map(|lost| Shortened { chain, chunk, lost }));
-                    }
-                }
-            }
-        }
-        Ok(shortened)
-    }
-
-    /// Nobody changes a frozen chunk. Any other chunk that a layout names belongs to a live file.
-    fn could_be_shortened(&self, chunk: ChunkId) -> bool {
-        let place = self.tree.inodes.get(&chunk.inode).and_then(|file| file.layout.place(chunk.index));
-        place.is_some_and(|place| place.generation == chunk.generation)
-            && chunk.generation >= self.tree.frozen_below(chunk.inode)
-    }
-
-    /// A write to a chunk that cannot exist changes nothing, and is refused for the fence before anything
-    /// else.
-    fn was_fenced_since(&self, chain: ChainId, inode: InodeId) -> Result<bool, Error> {
-        let chunk = ChunkId { inode, generation: LOST_GENERATION, index: 0 };
-        let operation = Operation::Patch { patch: Patch::EMPTY, create: false };
-        let deadline = Deadline::within(TIMEOUT);
-        match self.chunks.write(chain, chunk, self.epoch, operation, &Payload::default(), deadline) {
-            Err(Error::Refused { refusal: Refusal::Fenced, .. }) => Ok(true),
-            Err(Error::Refused { refusal: Refusal::Absent, .. }) | Ok(_) => Ok(false),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// The bytes of the file that belong in the chunk, and are past its end.
-    fn lost_bytes(&self, chain: ChainId, chunk: ChunkId) -> Result<Option<Range<u64>>, Error> {
-        let start = chunk.index * u64::from(CHUNK_BYTES);
-        let length = (self.tree.inodes[&chunk.inode].record.size - start).min(CHUNK_BYTES.into()) as u32;
-        if self.has_byte(chain, chunk, length - 1)? {
-            return Ok(None);
-        }
-        // Reading the whole chunk would fail if one block were corrupt.
-        let (mut low, mut high) = (0, length - 1);
-        while low < high {
-            let middle = low.midpoint(high);
-            (low, high) =
-                if self.has_byte(chain, chunk, middle)? { (middle + 1, high) } else { (low, middle) };
-        }
-        Ok(Some(start + u64::from(low)..start + u64::from(length)))
-    }
-
-    fn has_byte(&self, chain: ChainId, chunk: ChunkId, offset: u32) -> Result<bool, Error> {
-        match self.chunks.read(&mut [Piece::new(chain, chunk, offset, &mut [0])], Deadline::within(TIMEOUT)) {
-            Ok(outcomes) => Ok(!matches!(outcomes[..], [Outcome::Filled { bytes: 0, .. }])),
-            // Reading it is an error already.
-            Err(Error::Corrupt { .. }) => Ok(true),
-            Err(error) => Err(error),
-        }
-    }
+/// Puts a chain's overwritten chunks in doubt. `announced` is the version of the chain that makes clients ask about them.
+pub fn open_doubt(tree: &mut Tree, era: Era, chain: ChainId, announced: ChainVersion) {
+    let mut doubts = tree.doubts.chains.get(&chain).cloned().unwrap_or_default();
+    doubts.open.push(Doubt { before: announced, noticed: era.first_epoch(), cause: Cause::Restore });
+    tree.apply(Change::Doubts { chain, doubts });
 }

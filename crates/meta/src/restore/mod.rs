@@ -4,14 +4,15 @@
 //! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on
 //!   the manager refuses any store of an earlier one.
 //! - Every session is gone, and its lease has run out, before the store can be served from.
-//! - Bytes that have been lost since the backup read as an error (`damage`). Bytes that were added are
+//! - Bytes that have been lost or overwritten since the backup read as an error (`damage`). Bytes that were added are
 //!   trimmed before a file grows.
 //! - The storage servers refuse every writer of an earlier era before the store can be served from.
 //! - Every chunk of an earlier era is frozen for good, since a snapshot in another backup may have it.
 //! - The backup may be restored again, so the chunks that writes replace are kept as for a new backup.
 //! - No chunk of an earlier era is deleted until the operator has finished the restore.
 
-mod damage;
+pub(crate) mod damage;
+mod survey;
 
 use std::time::Duration;
 
@@ -24,9 +25,10 @@ use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::damage::BackupTime;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
 use crate::log::{Group, Page, Reader, Writer, read_page};
-use crate::tree::{Change, SyncState, Tree};
+use crate::tree::{Change, LastWrite, SyncState, Tree};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
@@ -49,7 +51,7 @@ pub struct Image {
 pub struct Restored {
     /// The number of inodes of every kind.
     pub files: u64,
-    /// The paths of the files that have lost bytes since the backup.
+    /// The paths of the files that have lost bytes since the backup, or have been overwritten.
     pub damaged: Vec<Name>,
 }
 
@@ -62,10 +64,11 @@ pub async fn read_store(
     let (role, mut reader) = (crate::role(store, volume), Reader::default());
     let lineage_id = read_lineage_id(&role).await?.context("the store does not hold that volume")?;
     reader.catch_up(&role).await?;
-    // Later epochs may have been used too. A lower one only makes a restore check more files for damage.
+    // Later epochs may have been used too. A lower one only makes a restore put more chunks in doubt.
+    let latest = reader.latest_epoch().0;
     let tree = reader.into_tree();
     let runs = tree.inodes.iter().flat_map(|(_, file)| file.layout.runs());
-    let (epoch, mut next) = (Epoch(runs.map(|run| run.generation).max().unwrap_or(0)), Some(0));
+    let (epoch, mut next) = (Epoch(runs.map(|run| run.generation).fold(latest, u64::max)), Some(0));
     while let Some(from) = next {
         let Page { segments, next: after } = read_page(&role, from).await;
         next = after;
@@ -130,9 +133,10 @@ impl Image {
         sleep_until(leases_end).await;
 
         let mut tree = self.reader.into_tree();
+        let backup = BackupTime::of(&tree, epoch);
         tree.format_level = tree.format_level.max(format_level(&lineage_guard).await?);
         begin_anew(&mut tree, era);
-        let damaged = tokio::task::block_in_place(|| damage::find_damage(&mut tree, volume, epoch, chunks))?;
+        let damaged = survey::record_damage(&mut tree, (&backup, era), &lineage_guard, chunks).await?;
         freeze(&mut tree, era);
         write(&lineage_guard, &role, &tree, era, lineage_id).await?;
         Ok(Restored { files: tree.inodes.len() as u64, damaged })
@@ -180,6 +184,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     // empty.
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
+    end_write_epochs(tree, era);
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
@@ -209,6 +214,16 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
         tree.apply(Change::Inode { inode, record: Some(record) });
         tree.apply(Change::Layout { inode, unbound, bound: Default::default() });
     }
+}
+
+/// Records the write epochs that were in progress as having lasted until the restore.
+fn end_write_epochs(tree: &mut Tree, era: Era) {
+    let open = tree.write_epochs.keys().filter(|_| tree.writes_recorded_from.is_some());
+    let ended = Vec::from_iter(open.filter_map(|&inode| {
+        let is_dense = tree.inodes.get(&inode)?.last_write.is_dense();
+        Some(Change::LastWrite { inode, last_write: LastWrite::new(era.first_revision(), is_dense) })
+    }));
+    ended.into_iter().for_each(|change| tree.apply(change));
 }
 
 /// Below the level of snapshots, no backup has one.

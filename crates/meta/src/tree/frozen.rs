@@ -69,6 +69,11 @@ impl Tree {
         self.snapshots.holding(inode, ..).next().is_some() || origins.chain([inode]).any(is_shared)
     }
 
+    /// The first inode from `first` on whose chunks a restored file may name.
+    pub fn next_origin(&self, first: InodeId) -> Option<InodeId> {
+        self.frozen.restored_from.range((first, InodeId(0))..).next().map(|&(origin, _)| origin)
+    }
+
     fn users_of(&self, origin: InodeId) -> impl Iterator<Item = InodeId> {
         let restored = self.frozen.restored_from.range((origin, InodeId(0))..=(origin, InodeId(u64::MAX)));
         std::iter::once(origin).chain(restored.map(|&(_, file)| file))

@@ -150,7 +150,7 @@ mod tests {
 
     fn of_size(size: u64) -> Inode {
         let record = Record { size, ..Record::blank(Kind::File) };
-        Inode { record, layout: Default::default() }
+        Inode { record, layout: Default::default(), last_write: Default::default() }
     }
 
     #[test]

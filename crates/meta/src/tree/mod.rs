@@ -5,6 +5,7 @@
 //! rewrite's pages were interleaved with other changes.
 
 mod backups;
+mod doubts;
 mod frozen;
 mod inodes;
 mod leftovers;
@@ -18,6 +19,7 @@ mod search;
 mod snapshots;
 mod totals;
 mod views;
+mod write_history;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -25,6 +27,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
+pub use doubts::{Cause, ChainDoubts, Doubt, Doubts};
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
 pub use members::{MemberPage, MemberSet};
@@ -37,6 +40,7 @@ pub use rewrite::Rewrite;
 pub use snapshots::Snapshots;
 pub use totals::Totals;
 pub use views::Listed;
+pub use write_history::{LastWrite, WriteHistory};
 
 /// The bounds of a range over all clients.
 pub const FIRST_CLIENT: ClientId = ClientId(0);
@@ -56,6 +60,7 @@ pub type SyncStates = BTreeMap<InodeId, SyncState>;
 pub struct Inode {
     pub record: Record,
     pub layout: Layout,
+    pub last_write: LastWrite,
 }
 
 /// Everything that a volume stores, and the indexes and sums that are derived from it.
@@ -92,6 +97,11 @@ pub struct Tree {
     pub backups: Backups,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
+    /// The revision from which on the end of each write epoch has been recorded.
+    pub writes_recorded_from: Option<u64>,
+    /// By the inode that created the chunks. Few inodes have one.
+    pub write_histories: BTreeMap<InodeId, WriteHistory>,
+    pub doubts: Doubts,
     pub quota: Quota,
     /// What the volume held once its quota of bytes had been set or lowered, and earlier writes had been committed.
     pub bytes_when_limited: Option<u64>,
@@ -200,6 +210,16 @@ impl Tree {
             Change::PreservedEntry { directory, cookie, last, link } => {
                 self.set_preserved_entry((directory, cookie, last), link);
             }
+            Change::WritesRecordedFrom(revision) => self.writes_recorded_from = Some(revision),
+            Change::LastWrite { inode, last_write } => {
+                self.inodes.get_mut(&inode).into_iter().for_each(|file| file.last_write = last_write);
+            }
+            Change::WriteHistory { inode, history } => {
+                set_counted(&mut self.write_histories, inode, history, &mut self.totals, |_, it| {
+                    Totals::of_write_history(it)
+                });
+            }
+            Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
             Change::Origins { inode, origins } => self.set_origins(inode, origins),
@@ -280,7 +300,7 @@ impl Tree {
                 self.totals += Totals::of_inode(present);
             }
             (None, Some(record)) => {
-                let new = Inode { record, layout: Layout::default() };
+                let new = Inode { record, layout: Layout::default(), last_write: LastWrite::default() };
                 self.totals += Totals::of_inode(&new);
                 self.inodes.insert(inode, new);
             }

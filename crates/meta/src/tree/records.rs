@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
+use catena_types::{ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
 use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
 use serde::{Deserialize, Serialize};
 
-use super::MemberPage;
+use super::{ChainDoubts, LastWrite, MemberPage, WriteHistory};
 
 /// An inode's attributes: everything but its layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -355,6 +355,14 @@ pub enum Change {
     BytesWhenLimited(Option<u64>),
     /// Needs `Feature::Preallocations`.
     Preallocation { inode: InodeId, preallocation: Option<Preallocation> },
+    /// Sets `Tree::writes_recorded_from`. It needs `Feature::Doubts`, as do the next three variants.
+    WritesRecordedFrom(u64),
+    /// Where a file's last write epoch ended.
+    LastWrite { inode: InodeId, last_write: LastWrite },
+    /// What else is known of the writes to the chunks that an inode created.
+    WriteHistory { inode: InodeId, history: Option<WriteHistory> },
+    /// What the volume knows of a chain's rollbacks.
+    Doubts { chain: ChainId, doubts: ChainDoubts },
 }
 
 /// The space that `fallocate` has set aside for a file.

@@ -8,7 +8,7 @@ use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
 use super::snapshots::EntryKey;
-use super::{Change, Inode, Inodes, Tree};
+use super::{Change, Inode, Inodes, LastWrite, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is written once; the rest is covered by
 /// the changes that make or remove it.
@@ -31,6 +31,7 @@ enum Stage {
     LargeTables,
     Snapshots(Box<SnapshotCursors>),
     Replaced(Cursor<ChunkId>),
+    WriteHistories(Cursor<InodeId>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,9 +80,18 @@ impl Rewrite {
                 self.stage = Stage::Replaced(Cursor::Start);
                 self.step(tree)
             }),
-            Stage::Replaced(cursor) => {
-                let row = cursor.advance(&tree.replaced);
-                Vec::from_iter(row.map(|(first, &row)| Change::Replaced { first, replaced: Some(row) }))
+            Stage::Replaced(cursor) => match cursor.advance(&tree.replaced) {
+                Some((first, &row)) => vec![Change::Replaced { first, replaced: Some(row) }],
+                None => {
+                    self.stage = Stage::WriteHistories(Cursor::Start);
+                    self.step(tree)
+                }
+            },
+            Stage::WriteHistories(cursor) => {
+                let row = cursor.advance(&tree.write_histories);
+                Vec::from_iter(
+                    row.map(|(inode, row)| Change::WriteHistory { inode, history: Some(row.clone()) }),
+                )
             }
         }
     }
@@ -90,6 +100,9 @@ impl Rewrite {
         if let Some((inode, stored)) = self.inodes.advance(&tree.inodes) {
             let mut changes = vec![Change::Inode { inode, record: Some(stored.record.clone()) }];
             changes.extend(whole_layout(inode, &stored.layout));
+            if stored.last_write != LastWrite::default() {
+                changes.push(Change::LastWrite { inode, last_write: stored.last_write });
+            }
             if let Some(preallocation) = tree.preallocations.get(&inode) {
                 changes.push(Change::Preallocation { inode, preallocation: Some(preallocation.clone()) });
             }
@@ -128,6 +141,10 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         .extend((tree.format_level > FormatLevel::FIRST).then_some(Change::FormatLevel(tree.format_level)));
     changes.extend(tree.bytes_when_limited.map(|bytes| Change::BytesWhenLimited(Some(bytes))));
     changes.extend((tree.backups.below > 0).then_some(Change::Backups(tree.backups)));
+    changes.extend(tree.writes_recorded_from.map(Change::WritesRecordedFrom));
+    for (&chain, doubts) in &tree.doubts.chains {
+        changes.push(Change::Doubts { chain, doubts: doubts.clone() });
+    }
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
     }

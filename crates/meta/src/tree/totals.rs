@@ -4,11 +4,14 @@ use std::ops::{AddAssign, SubAssign};
 
 use catena_types::{CHUNK_BYTES, Layout, Origins};
 
-use super::{Garbage, Inode, Link, MemberPage, Preallocation, Record, Retained, Snapshot, Version};
+use super::{
+    Garbage, Inode, Link, MemberPage, Preallocation, Record, Retained, Snapshot, Version, WriteHistory,
+};
 
 // What each kind of row takes in the log besides its names and values, rounded up.
 const INODE_BYTES: u64 = 52;
-const LAYOUT_BYTES: u64 = 24;
+/// With the file's `LastWrite`.
+const LAYOUT_BYTES: u64 = 34;
 const RUN_BYTES: u64 = 8;
 const CHAIN_BYTES: u64 = 3;
 const ENTRY_BYTES: u64 = 14;
@@ -20,6 +23,7 @@ const ORIGIN_BYTES: u64 = 24;
 const RETAINED_BYTES: u64 = 24;
 const REPLACED_BYTES: u64 = 24;
 const PREALLOCATION_BYTES: u64 = 24;
+const MILESTONE_BYTES: u64 = 24;
 /// What a version takes besides the inode or the entry that it preserves.
 const VERSION_BYTES: u64 = 8;
 
@@ -86,6 +90,11 @@ impl Totals {
 
     pub(super) fn of_preallocation(preallocation: &Preallocation) -> Self {
         Self::of_row(PREALLOCATION_BYTES + RUN_BYTES * preallocation.chunks.len() as u64, 0)
+    }
+
+    pub(super) fn of_write_history(history: &WriteHistory) -> Self {
+        let entries = 1 + history.milestones.len() + history.changed_since_backup.len();
+        Self::of_row(MILESTONE_BYTES * entries as u64, 0)
     }
 
     pub(super) fn of_origins(origins: &Origins) -> Self {

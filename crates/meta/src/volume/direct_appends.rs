@@ -252,6 +252,7 @@ impl Volume {
             offset,
             chunks: direct.planned.slice(indexes.clone()),
             bound: self.tree.inodes[&inode].layout.slice(indexes),
+            dense_size: self.tree.inodes[&inode].dense_size(),
         }
     }
 

@@ -20,6 +20,9 @@ impl Volume {
 
     /// The file has grown past bytes that nobody wrote, up to `end`.
     pub(super) fn record_gap(&mut self, inode: InodeId, end: u64) {
+        if end > 0 {
+            self.mark_as_sparse(inode);
+        }
         if end > self.gaps_end(inode) {
             let ends = self.gap_ends();
             let is_full = ends.len() >= MAX_FILES_WITH_GAPS && !ends.contains_key(&inode);

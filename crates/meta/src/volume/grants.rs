@@ -415,6 +415,7 @@ impl Volume {
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             unsynced: Unsynced::Nothing,
             is_followed: self.is_followed(inode, client),
+            is_dense: stored.last_write.is_dense(),
             has_dirty_tail: stored.record.is_restored(),
             has_passed_no_stores: false,
             is_executed: self.is_executed(inode),

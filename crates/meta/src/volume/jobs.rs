@@ -25,6 +25,8 @@ pub struct Job {
     pub frozen_below: u64,
     /// The file cannot be read until this job has fenced it, and can be from then on.
     pub blocks_readers: bool,
+    /// The file's chunks must hold every byte below this.
+    pub dense_size: u64,
     pub work: Work,
 }
 
@@ -287,7 +289,7 @@ impl Volume {
 
     /// Records whether all the file's chains must be fenced, and its tail trimmed, before its next write, as after a
     /// restore.
-    fn set_needs_fence(&mut self, inode: InodeId, needs_fence: bool) {
+    pub(super) fn set_needs_fence(&mut self, inode: InodeId, needs_fence: bool) {
         if self.tree.inodes.get(&inode).is_some_and(|file| file.record.is_restored() != needs_fence) {
             self.update(inode, |record| record.set_detail(needs_fence, record.lost()));
         }
@@ -306,7 +308,9 @@ impl Volume {
         // Only its trim shows whether a proposal's chunk exists.
         let blocks_readers =
             self.tree.taint(inode) == Taint::Suspect && !self.tree.proposals.contains_key(&inode);
-        let job = Job { inode, epoch, frozen_below: self.tree.frozen_below(inode), blocks_readers, work };
+        let (frozen_below, dense_size) =
+            (self.tree.frozen_below(inode), self.tree.inodes[&inode].dense_size());
+        let job = Job { inode, epoch, frozen_below, blocks_readers, dense_size, work };
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
         // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {

@@ -29,6 +29,7 @@
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
+//! | Chunks that may hold old bytes | `write_history`, `doubts` | `DoubtState` |
 
 mod access;
 mod appends;
@@ -37,6 +38,7 @@ mod calls;
 mod capacity;
 mod contention;
 mod direct_appends;
+mod doubts;
 mod executions;
 mod followers;
 mod gaps;
@@ -61,6 +63,7 @@ mod takeovers;
 #[cfg(test)]
 mod tests;
 mod waiters;
+mod write_history;
 mod writing;
 
 use std::cell::RefCell;
@@ -228,6 +231,7 @@ pub struct Volume {
     view_pages: snapshots::ViewPages,
     deletion: Option<Deletion>,
     scheduler: Scheduler,
+    doubt_state: doubts::DoubtState,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
     pub on_progress: OnProgress,
@@ -268,6 +272,7 @@ impl Volume {
             view_pages: Default::default(),
             deletion: None,
             scheduler: Scheduler::default(),
+            doubt_state: Default::default(),
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
         };
@@ -275,6 +280,7 @@ impl Volume {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
             volume.create_root();
         }
+        volume.begin_recording_writes();
         volume.drop_senseless_rows();
         volume.inherit_preallocations();
         volume.inherit_room();
@@ -319,6 +325,11 @@ impl Volume {
                 self.keep_for_backup(is_complete);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
+            Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),
+            Request::Accept { inodes, noticed, closes_doubts } => {
+                self.accept(inodes, noticed, closes_doubts);
+                self.reply_when_durable(ticket, Ok(Reply::Done));
+            }
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
@@ -341,6 +352,7 @@ impl Volume {
             self.change(Change::FormatLevel(level));
             self.store_gaps();
             self.store_sync_states();
+            self.begin_recording_writes();
             // A lower level records no backups, so one may name the chunks of any file.
             if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {
                 self.keep_for_backup(false);
@@ -365,6 +377,7 @@ impl Volume {
         self.tick_quota();
         self.tick_room();
         self.tick_trims();
+        self.tick_doubts();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -460,6 +473,7 @@ impl Volume {
         if !self.tree.snapshots.table.is_empty() {
             self.preserve_before(&change);
         }
+        let creators = self.record_history_before(&change);
         if matches!(change, Change::Layout { .. }) {
             self.last_layout_sent.take();
         }
@@ -470,6 +484,7 @@ impl Volume {
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
         resized.into_iter().for_each(|inode| self.count_preallocation(inode));
+        creators.into_iter().for_each(|inode| self.drop_history_if_unused(inode));
     }
 
     /// Edits a copy of an inode's record, which must exist, and applies the result as a change.

@@ -267,6 +267,7 @@ impl Volume {
                 let preallocated = self.quota_ledger.preallocated_to(inode);
                 self.discard(inode, chunks);
                 self.change(Change::Layout { inode, unbound: first..end, bound: Layout::default() });
+                self.mark_as_sparse(inode);
                 self.reduce_preallocation(inode, &(0..0), size, preallocated);
             }
         }

@@ -17,7 +17,9 @@ impl ReplicaHandle {
         let page =
             self.target.check(self.target.drive.list(self.id, after, limit)).ok_or(Refusal::Unavailable)?;
         let mut copies = Vec::new();
-        for (chunk, ChunkState { version, length, .. }) in page.iter().filter(|(_, state)| !state.deleted) {
+        for (chunk, state @ ChunkState { version, length, .. }) in
+            page.iter().filter(|(_, state)| !state.deleted)
+        {
             let Some(pinned) = self.pin(*chunk, *version) else { continue };
             let checks = pinned.checks(0..*length);
             let (digest, check_kind, condition) = (digest(&checks), checks.kind(), CopyCondition::Intact);
@@ -28,6 +30,8 @@ impl ReplicaHandle {
                 digest,
                 check_kind,
                 condition,
+                in_place_change: state.in_place_change().filter(|_| !chunk.is_fence()),
+                fence: chunk.is_fence().then_some(state.fence),
             };
             copies.push(if self.target.has_damaged_orphan(self.id, *chunk) {
                 ChunkCopy { condition: CopyCondition::Corrupt, ..copy }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
 use catena_types::heartbeat::{Grant, Lineage, VolumeLineages};
-use catena_types::{Chain, ChainId, Era, FormatLevel, Operation, TargetId, Write};
+use catena_types::{Chain, ChainId, DriveAge, Era, FormatLevel, Operation, TargetId, Write};
 use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
@@ -76,6 +76,11 @@ impl LineageGuard {
 
     pub fn chains(&self) -> Vec<Chain> {
         self.latest.lock().chains.values().cloned().collect()
+    }
+
+    pub fn age(&self) -> DriveAge {
+        let latest = self.latest.lock();
+        DriveAge::of(self.target, &latest.volumes, latest.chains.values())
     }
 
     /// Takes the lineage and the chains from a grant. A cluster that has no chains yet has nothing to lose, so it gets

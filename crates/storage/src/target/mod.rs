@@ -243,6 +243,7 @@ impl Target {
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
             file_system: *self.file_system.lock(),
             was_granted: Some(self.was_granted.load(Relaxed)),
+            age: (with_chains || !self.was_granted.load(Relaxed)).then(|| self.lineage_guard.age()),
         }
     }
 

@@ -170,6 +170,9 @@ pub struct InodeInfo {
     /// holds until a [`Notice::QueryOpens`] with a higher serial, or until the session expires.
     #[serde(default)]
     pub is_executed: bool,
+    /// With a grant: the file has no gaps, so a chunk that ends before the file does has lost bytes.
+    #[serde(default)]
+    pub is_dense: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

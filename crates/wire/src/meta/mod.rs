@@ -39,6 +39,7 @@
 //!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
 
+mod doubt;
 mod error;
 mod inode;
 mod lease;
@@ -55,6 +56,7 @@ use catena_types::heartbeat::Lineage;
 use catena_types::{
     ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
 };
+pub use doubt::*;
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
@@ -189,6 +191,18 @@ pub enum Request {
     KeepForBackup {
         /// The backup has been saved, so the chunks of an older one may go.
         is_complete: bool,
+    },
+    /// Asks whether a chunk is in doubt. Answered with [`Reply::Verdict`], or with [`Error::Busy`] until the volume has
+    /// learnt of the chain's rollbacks. Needs no session.
+    Judge(DoubtQuery),
+    /// For admins. Lets chunks in doubt be used as they are. Answered by `Done`.
+    Accept {
+        /// The inodes that created the chunks.
+        inodes: Vec<InodeId>,
+        /// When the volume noticed the last doubt that the operator has seen. Later ones stay.
+        noticed: Epoch,
+        /// Every other chunk in those doubts is accepted too.
+        closes_doubts: bool,
     },
 }
 
@@ -1053,6 +1067,8 @@ pub enum Reply {
     WriteThrough,
     /// Answers [`Operation::CheckReadersWait`] if reads wait, but another client's mappings may still show older bytes.
     StillMapped,
+    /// Answers [`Request::Judge`].
+    Verdict(Verdict),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
@@ -1090,6 +1106,9 @@ pub struct Placement {
     pub chunks: Layout,
     /// Those of `chunks` that exist for certain. The others are created by whichever writer comes first.
     pub bound: Layout,
+    /// The file's size if it has no gaps, or else zero. Its chunks must hold every byte below this.
+    #[serde(default)]
+    pub dense_size: u64,
 }
 
 /// What came of writing a record to its [`Placement`].

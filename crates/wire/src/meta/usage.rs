@@ -79,6 +79,9 @@ pub struct Usage {
     /// The most that one copy of the volume's chunks may take on the drives, including those that no file names. Beyond
     /// it, writes with limited credentials wait.
     pub max_chunk_bytes: Option<u64>,
+    /// The chains on which files of the volume may be in doubt, counted once for each rollback or restore.
+    #[serde(default)]
+    pub chains_in_doubt: u64,
 }
 
 impl Usage {
@@ -132,7 +135,13 @@ impl Usage {
                  'catena restore finish --volume {volume}'"
             )
         });
-        limits.into_iter().filter_map(warning).chain(restoring).collect()
+        let in_doubt = (self.chains_in_doubt > 0).then(|| {
+            format!(
+                "volume {volume} has files that may hold old bytes, and give EIO: 'catena accept' lists them, and \
+                 'catena accept --all' ends this warning"
+            )
+        });
+        limits.into_iter().filter_map(warning).chain(restoring).chain(in_doubt).collect()
     }
 }
 

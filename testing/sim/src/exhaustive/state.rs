@@ -249,6 +249,7 @@ impl State {
             epoch: Epoch(1),
             floor: Version::default(),
             operation: Operation::Patch { patch, create: true },
+            part: Default::default(),
         };
         let (chain_version, payload) = (self.known_version(at), stamped(patch, client as u16 + 1));
         self.step(at, Event::Write { ticket: WRITE_TICKET, chain_version, write, payload })

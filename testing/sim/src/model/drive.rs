@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use catena_chain::Event;
 use catena_types::heartbeat::ChainInventory;
-use catena_types::{ChainId, ChunkId, ChunkState, TargetId, Version};
+use catena_types::{ChainId, ChunkId, ChunkState, DriveAge, TargetId, Version};
 
 use super::{Content, Place};
 
@@ -51,6 +51,7 @@ pub struct Drive {
     /// How many jobs have landed.
     pub commit_sequence: u64,
     pub is_full: bool,
+    pub age: DriveAge,
     /// The chunks that have a corrupt or unreadable block, and for each whether a read has found that out.
     pub corrupt: BTreeMap<Place, bool>,
     entries: BTreeMap<Place, Entry>,

@@ -21,6 +21,8 @@ use super::{Content, Copy, Drive, Place};
 pub struct Ledger {
     lines: BTreeMap<Place, Vec<Arc<Copy>>>,
     written_off: BTreeSet<(ChainId, Version)>,
+    /// The chains of which every version is written off, even a later one.
+    given_up: BTreeSet<ChainId>,
 }
 
 impl Ledger {
@@ -62,9 +64,26 @@ impl Ledger {
         versions
     }
 
+    pub fn write_off_for_good(&mut self, chain: ChainId) {
+        self.write_off(chain, |_, _| true);
+        self.given_up.insert(chain);
+    }
+
+    /// The committed versions that are newer than whatever the drive has of their chunks.
+    pub fn newer_than(&self, chain: ChainId, drive: &Drive) -> Vec<Version> {
+        let lines = self.lines.iter().filter(|(place, _)| place.0 == chain);
+        let lacking = lines.flat_map(|(&place, line)| {
+            let versions = line.iter().rev().map(|copy| copy.state.version);
+            versions.take_while(move |&version| drive.find(place, version).is_none())
+        });
+        lacking.collect()
+    }
+
     /// A client has seen the version, so it must survive from now on.
     pub fn reinstate(&mut self, chain: ChainId, version: Version) {
-        self.written_off.remove(&(chain, version));
+        if !self.given_up.contains(&chain) {
+            self.written_off.remove(&(chain, version));
+        }
     }
 
     /// What a reader would get now.
@@ -81,6 +100,7 @@ impl Ledger {
     }
 
     pub(super) fn record_commit(&mut self, place: Place, copy: &Arc<Copy>) -> Result<(), String> {
+        self.written_off.extend(self.given_up.contains(&place.0).then_some((place.0, copy.state.version)));
         let line = self.lines.entry(place).or_default();
         let at = line.partition_point(|it| it.state.version < copy.state.version);
         let is_superseded = line.get(at).is_some_and(|next| next.state.version > copy.state.version);

@@ -234,7 +234,8 @@ impl Client {
                     Operation::Fence => (ChunkId::fence_of(inode), Payload::default()),
                 };
                 let request = RequestId { client: ClientId(self.index as u64), sequence: task.sequence };
-                let write = Write { request, chunk, epoch, floor: task.floor, operation };
+                let write =
+                    Write { request, chunk, epoch, floor: task.floor, operation, part: Default::default() };
                 (chain.head()?, Event::Write { ticket, chain_version, write, payload })
             }
         };

@@ -94,6 +94,8 @@ paths! {
     ServedBesideHung "outages after which the chains served reads although a drive stayed hung",
     Abandoned "chains abandoned",
     RepairedFromFormerMember "blocks that every member had lost, repaired from a former member",
+    LossInDoubt "checks at which a rollback covered the lost writes, and not all earlier ones",
+    RollbackUndone "checks at which a rollback had been undone",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

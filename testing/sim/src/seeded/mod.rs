@@ -14,7 +14,8 @@
 //! - after the storm, some chain is not fully replicated, some operation does not finish, or some copies differ.
 //!
 //! `outages` adds seeds in which several drives of a chain lose data, and `aftermaths` seeds in which a fault outlasts
-//! such an outage. In those of `corruption`, a chain is rebuilt from a member that has a bad block.
+//! such an outage. In those of `corruption`, a chain is rebuilt from a member that has a bad block. In those of
+//! `rollbacks`, chains resume from copies that lack acknowledged writes.
 
 mod aftermaths;
 mod audit;
@@ -31,6 +32,7 @@ mod meta;
 mod outages;
 mod owner;
 mod partial;
+mod rollbacks;
 mod routes;
 mod scenario;
 mod sender;
@@ -53,8 +55,9 @@ pub use self::coverage::{Coverage, Path};
 use self::faults::Cure;
 use self::manager::{Manager, Store, StoreRequest};
 pub use self::outages::FIRST_OUTAGE_SEED;
-use self::outages::OutageStep;
+use self::outages::{Outage, OutageStep};
 use self::owner::Owner;
+pub use self::rollbacks::FIRST_ROLLBACK_SEED;
 use self::server::Server;
 use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
 
@@ -227,6 +230,7 @@ impl Cluster {
     fn audit(&mut self) -> Result<(), String> {
         self.world.schedule(AUDIT_INTERVAL, Happening::Audit);
         self.repair_blocks();
+        self.check_rollbacks()?;
         let obstacle = match self.chains().count() {
             0 => Some("the first chains".to_owned()),
             _ if self.is_too_early_for_cold_chunk() => return Ok(()),
@@ -236,10 +240,10 @@ impl Cluster {
             }
             _ if self.world.is_stormy => return self.check_lasting_fault(),
             _ => {
-                if self.world.scenario.outage.is_some() {
-                    self.follow_the_status()
-                } else {
-                    self.trust_last_survivors()
+                match self.world.scenario.outage {
+                    Some(Outage::OlderCopies(copies)) => self.accept_data_loss(copies),
+                    Some(_) => self.follow_the_status(),
+                    None => self.trust_last_survivors(),
                 }
                 self.follow_aftermath()
                     .or_else(|| self.obstacle_to_recovery())

@@ -13,6 +13,7 @@ use catena_wire::manager::{Admin, Drives, Resolution, Response};
 use super::Cluster;
 use super::coverage::Path;
 use super::faults::{Cure, OPERATOR_DELAY};
+use super::rollbacks::OlderCopies;
 use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
 
@@ -37,6 +38,8 @@ pub enum Outage {
     AllDestroyed,
     /// A block goes bad on one member of a chain, and the others go down (`corruption`).
     CorruptBlock,
+    /// One server falls behind, and then all the others are lost (`rollbacks`).
+    OlderCopies(OlderCopies),
 }
 
 /// The stages of an [`Outage`].
@@ -46,6 +49,7 @@ pub enum OutageStep {
     CutPower,
     RollBack { first: usize, servers: usize },
     Destroy { server: usize, bay: usize },
+    LoseNewerCopies { survivor: usize },
 }
 
 impl Cluster {
@@ -54,6 +58,7 @@ impl Cluster {
         match step {
             OutageStep::Begin => self.begin_outage(),
             OutageStep::CutPower => self.lose_power(),
+            OutageStep::LoseNewerCopies { survivor } => self.lose_newer_copies(survivor),
             OutageStep::RollBack { first, servers } => self.roll_back(first, servers),
             OutageStep::Destroy { server, bay } => {
                 self.destroy(self.servers[server].bays[bay].id());
@@ -96,6 +101,7 @@ impl Cluster {
                 self.leave_alone(&chain, member.target);
             }
             Outage::CorruptBlock => {}
+            Outage::OlderCopies(copies) => self.leave_behind(server, copies),
         }
     }
 

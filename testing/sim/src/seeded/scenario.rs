@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use catena_chain::Limits;
 use catena_manager::planner::Settings;
+use catena_types::FormatLevel;
 
 use super::aftermaths::Aftermath;
 use super::dice::Dice;
@@ -12,12 +13,14 @@ use super::faults::Fault;
 use super::history::MAX_CHUNKS;
 use super::outages::Outage;
 use super::partial::{self, Lasting, Partial};
+use super::rollbacks::OlderCopies;
 
 #[derive(Clone, Debug)]
 /// The cluster's size and settings, the workload, and the mix of faults for one seed.
 pub struct Scenario {
     pub settings: Settings,
     pub limits: Limits,
+    pub format_level: FormatLevel,
     pub servers: usize,
     /// The last server starts only once the cluster has formed.
     pub has_latecomer: bool,
@@ -120,6 +123,15 @@ impl Scenario {
         let mut scenario = Self::draw_outage(dice);
         scenario.settings.expect_servers = Some(5);
         Self { servers: 5, outage: Some(Outage::CorruptBlock), ..scenario }
+    }
+
+    pub fn draw_rollback(dice: &mut Dice) -> Self {
+        let copies = OlderCopies { is_snapshot: dice.percent(50), do_others_return: dice.percent(50) };
+        Self {
+            outage: Some(Outage::OlderCopies(copies)),
+            format_level: FormatLevel::NEWEST,
+            ..Self::draw_outage(dice)
+        }
     }
 
     /// Every other drive survives, and is waited for.
@@ -241,6 +253,7 @@ impl Scenario {
             outage: None,
             aftermath: None,
             forgets: false,
+            format_level: FormatLevel::FIRST,
         }
     }
 }

@@ -106,7 +106,8 @@ impl Sender {
         if let Some(chain) = self.routes.chain(chain) {
             let client = if purpose == Purpose::Collect { COLLECTOR } else { OWNER };
             let request = RequestId { client, sequence: delivery.sequence };
-            let write = Write { request, chunk, epoch, floor: delivery.floor, operation };
+            let write =
+                Write { request, chunk, epoch, floor: delivery.floor, operation, part: Default::default() };
             let event =
                 Event::Write { ticket, chain_version: chain.version, write, payload: payload.clone() };
             self.routes.request(world, chain.id, chain.members[0], event);

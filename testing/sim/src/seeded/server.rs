@@ -7,13 +7,14 @@ use catena_chain::{Envelope, Event, Message, TICK};
 use catena_types::heartbeat::{
     Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, ProbeSubject, TargetReport,
 };
-use catena_types::{Chain, ChainId, FormatLevel, Member, Moment, Refusal, Release, TargetId};
+use catena_types::{Chain, ChainId, DriveAge, Member, Moment, Refusal, Release, TargetId};
 use catena_wire::manager::Response;
 
 use super::check_ins::CheckIns;
 use super::coverage::Path;
 use super::partial::PROBE_US;
 use super::partial::network_report;
+use super::rollbacks::revision_at;
 use super::routes::client_of;
 use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
 use crate::model::{Answer, Drive, Output, Target};
@@ -96,6 +97,7 @@ impl Bay {
             drive_number: drive_number as u16,
             open_sequence: 0,
             was_granted: None,
+            age: Some(drive.age.clone()),
             commit_sequence: drive.commit_sequence,
             commit_sequence_at_open: self.commit_sequence_at_open,
             continuity_token: self.continuity_token,
@@ -294,7 +296,7 @@ impl Server {
             delay: if world.has_bad_link(node) { BAD_LINK_DELAY } else { Duration::ZERO },
             unusable: Vec::new(),
             release: Release::this(),
-            format_level: FormatLevel::FIRST,
+            format_level: world.scenario.format_level,
             is_stopping: false,
             volumes: Default::default(),
             network,
@@ -352,6 +354,8 @@ impl Server {
             let until = if grant.withheld.contains(&(id, chain)) { Moment::ZERO } else { until };
             self.step(world, bay, chain, Event::Lease { until })?;
         }
+        let Target { drive, replicas, .. } = &mut self.bays[bay].target;
+        drive.age = DriveAge::of(id, &grant.volumes, replicas.values().map(|replica| replica.chain()));
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == id) {
             world.coverage.add(Path::Discard, self.bays[bay].target.discard(chain));
             self.changed.push(chain);
@@ -394,6 +398,9 @@ impl Server {
                         *world.seen.entry((chain, version)).or_default() |=
                             matches!(reply, Ok(Answer::Written(_))) && !is_lone_fence;
                         world.ledger.reinstate(chain, version);
+                    }
+                    if let Ok(Answer::Written(version)) = reply {
+                        world.acknowledged_at.entry((chain, version)).or_insert(revision_at(world.now));
                     }
                     world.send(node, client_of(ticket), Packet::Reply(ticket, reply));
                 }

@@ -129,6 +129,8 @@ pub struct World {
     pub ledger: Ledger,
     /// The versions that were read or acknowledged, and whether each was acknowledged.
     pub seen: BTreeMap<(ChainId, Version), bool>,
+    /// The model volume's revision when each version was first acknowledged.
+    pub acknowledged_at: BTreeMap<(ChainId, Version), u64>,
     /// Whether faults are on.
     pub is_stormy: bool,
     /// For each server, whether its link loses so many packets that data hardly gets through.
@@ -159,13 +161,16 @@ impl World {
                 Scenario::draw_outage(&mut dice)
             } else if seed < FIRST_CORRUPTION_SEED {
                 Scenario::draw_aftermath(&mut dice)
-            } else {
+            } else if seed < super::FIRST_ROLLBACK_SEED {
                 Scenario::draw_corruption(&mut dice)
+            } else {
+                Scenario::draw_rollback(&mut dice)
             },
             dice,
             coverage: Coverage::default(),
             ledger: Ledger::default(),
             seen: BTreeMap::new(),
+            acknowledged_at: BTreeMap::new(),
             is_stormy: false,
             bad_links: Default::default(),
             bad_path: None,

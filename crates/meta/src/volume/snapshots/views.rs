@@ -96,6 +96,7 @@ impl Volume {
             has_dropped_writes: false,
             reported_loss: Default::default(),
             is_followed: false,
+            is_dense: self.tree.is_dense_view(&view),
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,

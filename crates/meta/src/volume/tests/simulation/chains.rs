@@ -1,6 +1,7 @@
 //! Chains that never fail, and hold only the bytes that are not zero.
 
-use catena_types::{ChunkId, Epoch, Place};
+use catena_types::{ChunkId, ChunkState, Epoch, FilePart, Patch, Place};
+use catena_wire::storage::{ChunkCopy, CopyCondition};
 
 use super::*;
 use crate::volume::Work;
@@ -19,10 +20,14 @@ pub struct ChunkWrite {
 /// By offset in the file.
 pub type Contents = BTreeMap<u64, u8>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Chains {
     chunks: BTreeMap<(ChainId, ChunkId), Contents>,
     fences: BTreeMap<(ChainId, InodeId), Epoch>,
+    /// Each chunk's length, and its last change in place.
+    states: BTreeMap<(ChainId, ChunkId), ChunkState>,
+    /// The durable size of each file, which stands for what its writers know.
+    sizes: BTreeMap<InodeId, u64>,
 }
 
 impl Chains {
@@ -34,7 +39,45 @@ impl Chains {
             return false;
         }
         self.chunks.entry(key).or_default().extend((write.offset..).zip(write.bytes.iter().copied()));
+        // An empty write stands for zeros that end with the byte at its offset.
+        let offset = (write.offset % CHUNK) as u32 + u32::from(write.bytes.is_empty());
+        self.record(key, Patch::overwrite(offset, write.bytes.len() as u32), write.epoch);
         true
+    }
+
+    fn record(&mut self, key: (ChainId, ChunkId), patch: Patch, epoch: Epoch) {
+        let size = self.sizes.get(&key.1.inode).copied().filter(|_| self.states.contains_key(&key));
+        let (part, state) =
+            (FilePart::of(size.unwrap_or(0), key.1.index, false), self.states.entry(key).or_default());
+        state.record_in_place_change(patch, part, epoch);
+        state.length = patch.length_after(state.length);
+    }
+
+    pub fn learn_sizes(&mut self, tree: &Tree) {
+        self.sizes = tree.inodes.iter().map(|(inode, file)| (inode, file.record.size)).collect();
+    }
+
+    pub fn stored(&self) -> impl Iterator<Item = (ChainId, ChunkId)> {
+        self.chunks.keys().copied()
+    }
+
+    pub fn bytes_of(&self, key: &(ChainId, ChunkId)) -> Option<&Contents> {
+        self.chunks.get(key)
+    }
+
+    /// A chunk that does not exist is described as empty.
+    pub fn copy_of(&self, key: &(ChainId, ChunkId)) -> ChunkCopy {
+        let state = self.states.get(key).cloned().unwrap_or_default();
+        ChunkCopy {
+            chunk: key.1,
+            version: state.version,
+            length: state.length,
+            digest: 0,
+            condition: CopyCondition::Intact,
+            in_place_change: state.in_place_change(),
+            fence: None,
+            check_kind: Default::default(),
+        }
     }
 
     /// Creates the write's chunk from a frozen one. Fails if that has been collected, as it may be once the writer
@@ -43,6 +86,11 @@ impl Chains {
         let key = |place: Place| (place.chain, place.chunk(write.inode, write.offset / CHUNK));
         let Some(mut contents) = self.chunks.get(&key(frozen)).cloned() else { return false };
         self.write(write) && {
+            self.record(
+                key(write.place),
+                Patch::overwrite(self.copy_of(&key(frozen)).length, 0),
+                write.epoch,
+            );
             contents.append(self.chunks.entry(key(write.place)).or_default());
             self.chunks.insert(key(write.place), contents).is_some()
         }
@@ -71,6 +119,8 @@ impl Chains {
                 let place = copy.place(chunk.index)?;
                 if let Some(mut bytes) = self.chunks.get(&(chain, chunk)).cloned() {
                     bytes.retain(|&offset, _| offset < chunk.index * CHUNK + u64::from(length));
+                    let patch = Patch::replace(self.copy_of(&(chain, chunk)).length.min(length));
+                    self.record((place.chain, place.chunk(inode, chunk.index)), patch, epoch);
                     self.chunks.insert((place.chain, place.chunk(inode, chunk.index)), bytes);
                 }
                 Some(copy)
@@ -85,6 +135,11 @@ impl Chains {
                     && let Some(chunk) = self.chunks.get_mut(&(place.chain, place.chunk(inode, index)))
                 {
                     chunk.retain(|&offset, _| offset < index * CHUNK + u64::from(keep));
+                    self.record(
+                        (place.chain, place.chunk(inode, index)),
+                        Patch { keep, ..Patch::EMPTY },
+                        epoch,
+                    );
                     return Some(Layout::from_iter([Run::single(index, place)]));
                 }
                 Some(Layout::default())

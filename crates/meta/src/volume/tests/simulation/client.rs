@@ -383,6 +383,7 @@ impl Client {
                 let bound: Layout =
                     created.map(|place| Run::single(bytes.start / CHUNK, place)).into_iter().collect();
                 let known = self.known.get_mut(&inode).unwrap();
+                let gaps_end = if bytes.start > known.size { bytes.start } else { 0 };
                 if known.mode == mode {
                     known.layout.overlay(&bound);
                     known.size = known.size.max(bytes.end);
@@ -395,7 +396,7 @@ impl Client {
                     inode,
                     epoch,
                     size: bytes.end,
-                    gaps_end: 0,
+                    gaps_end,
                     modified: None,
                     bound,
                     discarded: vec![],

@@ -31,10 +31,12 @@ impl DirectAppend {
         Operation::PlaceDirectAppend { inode: self.inode, ordered_by, stripe, last_outcome: report }
     }
 
-    /// One write for each byte of the label, and an empty one for each chunk.
+    /// One write for each byte of the label, and an empty one at the record's last byte in each chunk.
     pub fn placed(&mut self, placement: &Placement) -> Vec<ChunkWrite> {
         let label = (placement.offset..).zip(&self.label).map(|(offset, &byte)| (offset, vec![byte]));
-        let chunks = placement.chunks.places().map(|(index, _)| (index * CHUNK, Vec::new()));
+        let end = placement.offset + self.length;
+        let chunks =
+            placement.chunks.places().map(|(index, _)| (end.min((index + 1) * CHUNK) - 1, Vec::new()));
         let write = |(offset, bytes): (u64, Vec<u8>)| {
             let place = placement.chunks.place(offset / CHUNK).expect("a placement covers its record");
             let create = placement.bound.place(offset / CHUNK) != Some(place);

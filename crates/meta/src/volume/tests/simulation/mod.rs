@@ -1,7 +1,7 @@
 //! Clients that follow the protocol, against the production volume and log, under seeded faults: messages
 //! that are delayed, doubled and lost; clients that freeze; leaders that die between the batches of a commit;
 //! chunk writes that land long after their writer was given up on. Further seeds also restart clients, take snapshots,
-//! or keep files open for writing.
+//! keep files open for writing, or have rollbacks and restores.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
 //! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
@@ -11,6 +11,7 @@ mod client;
 mod closes;
 mod direct_appends;
 mod directory;
+mod doubts;
 
 use std::collections::BTreeSet;
 
@@ -57,6 +58,8 @@ enum Extra {
     Snapshots,
     /// With restarts too.
     Descriptors,
+    /// With snapshots too.
+    Doubts,
 }
 
 struct World {
@@ -79,6 +82,7 @@ struct World {
     faulty: bool,
     extra: Extra,
     images: Images,
+    doubts: doubts::Doubts,
     traced: bool,
 }
 
@@ -105,6 +109,7 @@ impl World {
             faulty: true,
             extra,
             images: Images::default(),
+            doubts: Default::default(),
             traced: std::env::var_os("SEED").is_some(),
         }
     }
@@ -122,7 +127,9 @@ impl World {
             _ if self.extra == Extra::Descriptors && self.is_awake(client) && self.fault(15) => {
                 self.clients[client].use_descriptors(self.now.moment);
             }
-            _ if self.extra == Extra::Snapshots
+            _ if self.extra == Extra::Doubts && self.fault(300) => self.raise_doubts(),
+            _ if self.extra == Extra::Doubts && self.random.random_ratio(1, 50) => self.tell_of_rollbacks(),
+            _ if matches!(self.extra, Extra::Snapshots | Extra::Doubts)
                 && self.is_awake(client)
                 && self.random.random_ratio(1, 150) =>
             {
@@ -156,6 +163,9 @@ impl World {
         }
         self.check();
         self.check_dropped_writes();
+        if self.extra == Extra::Doubts {
+            self.check_doubts();
+        }
     }
 
     fn note_lost_writers(&mut self) {
@@ -257,7 +267,9 @@ impl World {
     }
 
     fn ask(&mut self, client: Option<usize>, request: Request) {
-        if self.extra == Extra::Snapshots || self.extra == Extra::Descriptors && self.clients.len() != 3 {
+        if matches!(self.extra, Extra::Snapshots | Extra::Doubts)
+            || self.extra == Extra::Descriptors && self.clients.len() != 3
+        {
             self.volume.raise_format_level(FormatLevel::NEWEST);
         }
         self.note_lost_writers();
@@ -387,6 +399,11 @@ fn no_owner_buffers_unknown_to_meta_or_beside_another_clients_descriptor() {
     run_seeds(200, Extra::Descriptors);
 }
 
+#[test]
+fn no_chunk_with_old_or_later_bytes_passes_for_intact_after_a_rollback_or_a_restore() {
+    run_seeds(150, Extra::Doubts);
+}
+
 fn run_seeds(default_count: u64, extra: Extra) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
@@ -401,10 +418,12 @@ fn run_seeds(default_count: u64, extra: Extra) {
 #[cfg(debug_assertions)]
 #[test]
 fn some_seed_catches_each_planted_bug() {
-    for &bug in catena_types::sabotage::Bug::FOR_META_SIMULATION {
+    use catena_types::sabotage::Bug;
+    let usual = Bug::FOR_META_SIMULATION.iter().map(|&bug| (bug, Extra::Nothing));
+    for (bug, extra) in usual.chain(Bug::FOR_DOUBTS.iter().map(|&bug| (bug, Extra::Doubts))) {
         let search = move || {
             bug.plant();
-            (0..1000).for_each(|seed| run(seed, Extra::Nothing));
+            (0..1000).for_each(|seed| run(seed, extra));
         };
         assert!(std::thread::spawn(search).join().is_err(), "{bug:?} went unnoticed");
     }

@@ -152,7 +152,8 @@ impl Client {
         let (epoch, size) = (chunk.epoch, chunk.written.as_ref().map_or(0, |(bytes, _)| bytes.end));
         let bound = place.map(|place| Run::single(index, place)).into_iter().collect();
         let (returned, discarded) = (Vec::from_iter(std::iter::once(index..index + 1)), Vec::new());
-        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end: 0 };
+        let gaps_end = chunk.written.as_ref().map_or(0, |(bytes, _)| bytes.start);
+        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end };
         self.call(vec![], Operation::Publish(publication));
     }
 

@@ -1,0 +1,95 @@
+//! `catena accept`: lets files that are in doubt be used as they are.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_meta::check::{Depth, Finding, Flaw};
+use catena_types::{Epoch, InodeId};
+use catena_wire::meta::{MAX_PAGE_ITEMS, Request, VolumeId};
+use serde_json::json;
+
+use crate::cluster::{Address, Cluster, TIMEOUT};
+use crate::fsck;
+use crate::status::render::list;
+use crate::terminal::{Output, plural, printable};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    /// Accept this file, or the files below this directory. Give the path as `catena fsck` prints it. May be repeated
+    #[arg(long, value_name = "PATH", conflicts_with = "all")]
+    path: Vec<PathBuf>,
+    /// Accept every file that is in doubt
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cluster = options.address.connect()?;
+    let report = fsck::check(&options.address, &cluster, Depth::ChainsInDoubt)?;
+    ensure!(
+        report.unchecked.is_empty(),
+        "nothing was changed: {} did not answer, so the files in doubt are not all known. See `catena status`",
+        plural(report.unchecked.len() as u64, "chain")
+    );
+    let mut files = Vec::from_iter(report.findings.iter().filter(|finding| finding.flaw == Flaw::InDoubt));
+    if let Some(path) = options.path.iter().find(|path| !files.iter().any(|file| is_below(file, path))) {
+        bail!(
+            "nothing was changed: no file at or below {} is in doubt. `catena accept` lists those that are",
+            printable(&path.to_string_lossy())
+        );
+    }
+    files.retain(|file| options.path.is_empty() || options.path.iter().any(|path| is_below(file, path)));
+    let is_ordered = options.all || !options.path.is_empty();
+    if is_ordered {
+        accept(&cluster, &report.doubts_noticed, &files, options.all)?;
+    }
+    let status = cluster.status().unwrap_or_default();
+    let lines = Vec::from_iter(files.iter().map(|file| fsck::describe(file, &status)));
+    let mut text = match (files.is_empty(), is_ordered) {
+        (true, _) => "No file is in doubt.".into(),
+        (false, true) => list("Accepted. These files can be used again, and may have old bytes", lines),
+        (false, false) => list("These files may have old bytes, and give EIO there", lines),
+    };
+    if report.findings.iter().any(|finding| finding.flaw == Flaw::Missing) {
+        text += "\nBytes that are missing give EIO even when accepted. `catena fsck` lists their files.";
+    }
+    options.output.report(&json!({ "accepted": is_ordered, "files": files }), text)?;
+    ensure!(
+        is_ordered || files.is_empty(),
+        "nothing was changed. Replace or delete the files, or add --path or --all to use them as they are"
+    );
+    Ok(())
+}
+
+fn is_below(file: &Finding, directory: &Path) -> bool {
+    file.path.iter().chain(&file.other_paths).any(|path| Path::new(path).starts_with(directory))
+}
+
+fn accept(
+    cluster: &Cluster,
+    volumes: &BTreeMap<VolumeId, Epoch>,
+    files: &[&Finding],
+    is_all: bool,
+) -> Result<()> {
+    let status = cluster.status()?;
+    for (&volume, &noticed) in volumes {
+        let meta = cluster.meta(&status, volume.0.into())?;
+        let send = |inodes: &[InodeId], closes_doubts| -> Result<_> {
+            let request = Request::Accept { inodes: inodes.into(), noticed, closes_doubts };
+            Ok(meta.call_blocking(&request, TIMEOUT, Instant::now() + TIMEOUT)??)
+        };
+        let inodes = Vec::from_iter(files.iter().map(|it| it.inode).filter(|&it| VolumeId::of(it) == volume));
+        let pages = inodes.chunks(MAX_PAGE_ITEMS).map(|page| (page, false));
+        for (page, closes_doubts) in pages.chain(is_all.then_some((&[][..], true))) {
+            send(page, closes_doubts)
+                .with_context(|| format!("cannot accept the files of volume {}", volume.0))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,225 @@
+//! Records each time that a chain resumes from copies that may be behind: a *rollback*. Meta works out from the record which
+//! files are in doubt, and clients ask meta before they use a chunk from before a rollback.
+//!
+//! Invariants:
+//! - A rollback is committed together with the chain version that announces it.
+//! - Rollbacks are never forgotten, because a volume that is restored from a backup must learn of them again.
+//!
+//! A rollback is *undone* when the members that were missing have been merged into the chain: one that has provably lost
+//! nothing, or all of them if there are several. No chunk in doubt can have been patched meanwhile, so the newest version of
+//! each chunk is then the right one.
+
+use catena_types::sabotage::Bug;
+use catena_types::{ChainId, ChainRollbacks, ChainVersion, Feature, Rollback, TargetId, VolumeRevisions};
+use catena_wire::manager::Response;
+use serde::{Deserialize, Serialize};
+
+use super::record::{ChainRecord, Membership, Record};
+use super::{Batch, Planner};
+
+/// Beyond this many, a chain's two oldest rollbacks become one that covers both.
+const MAX_ROLLBACKS: usize = 8;
+
+/// One chain's rollbacks, as they are stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rollbacks {
+    /// Oldest first.
+    entries: Vec<Entry>,
+    /// Set while copies that the chain has resumed without may still show that it lacks writes.
+    unverified: Option<Unverified>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Entry {
+    at: ChainVersion,
+    current_until: VolumeRevisions,
+    /// The copies that have what the chain may lack, and have not been merged.
+    missing: Vec<Membership>,
+    /// One of them has been merged, but could not prove that it had lost nothing.
+    has_merged_one: bool,
+    is_undone: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Unverified {
+    current_until: VolumeRevisions,
+    /// The operator has said that the copies were current, so no rollback covers what they may lack.
+    is_vouched_for: bool,
+}
+
+/// What a chain's review has found out about the copies from which the chain goes on.
+#[derive(Clone, Debug)]
+pub(super) enum Resumption {
+    /// The operator says that they are current. They provably were until this moment.
+    VouchedFor(VolumeRevisions),
+    /// They may lack what was written after `current_until`, and the `missing` copies have it.
+    Behind { current_until: VolumeRevisions, missing: Vec<Membership> },
+    /// This absentee has committed writes that they lack.
+    ContradictedBy(TargetId),
+}
+
+impl Rollbacks {
+    /// The rollbacks of a chain whose table is rebuilt, given those in the backup and the latest version that a drive knows.
+    pub(super) fn rebuilt(mut self, known: ChainVersion) -> Self {
+        self.unverified = None;
+        self.entries.iter_mut().for_each(|entry| entry.missing.clear());
+        if let Some(at) = known.last_rollback().filter(|&at| self.entries.iter().all(|it| it.at < at)) {
+            self.push(at, VolumeRevisions::default(), Vec::new());
+        }
+        self
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn push(
+        &mut self,
+        at: ChainVersion,
+        current_until: VolumeRevisions,
+        missing: Vec<Membership>,
+    ) {
+        self.entries.push(Entry { at, current_until, missing, ..Entry::default() });
+        if self.entries.len() > MAX_ROLLBACKS {
+            let (oldest, next) = (self.entries.remove(0), &mut self.entries[0]);
+            next.current_until = next.current_until.earliest(&oldest.current_until);
+            next.is_undone &= oldest.is_undone;
+            next.missing.clear();
+        }
+    }
+
+    fn leave_unverified(&mut self, mut current_until: VolumeRevisions, mut is_vouched_for: bool) {
+        if let Some(earlier) = &self.unverified {
+            current_until = current_until.earliest(&earlier.current_until);
+            is_vouched_for |= earlier.is_vouched_for;
+        }
+        self.unverified = Some(Unverified { current_until, is_vouched_for });
+    }
+}
+
+impl Planner {
+    /// The rollbacks of these chains, in the revisions of one volume.
+    pub fn rollbacks(&self, volume: u32, chains: &[ChainId]) -> Vec<ChainRollbacks> {
+        let of_volume = |&Entry { at, ref current_until, is_undone, .. }: &Entry| Rollback {
+            at,
+            current_until: current_until.of(volume),
+            is_undone,
+        };
+        let of_chain = |&chain: &ChainId| {
+            let entries = self.rollbacks.get(&chain).into_iter().flat_map(|it| &it.entries);
+            let version = self.table.get(chain)?.record.version;
+            Some(ChainRollbacks { chain, version, rollbacks: entries.map(of_volume).collect() })
+        };
+        chains.iter().filter_map(of_chain).collect()
+    }
+
+    /// Gives each chain a version that announces a rollback later than the given version, so that clients ask meta about
+    /// its chunks. The chains themselves lack nothing.
+    pub(super) fn announce_doubts(&mut self, chains: &[(ChainId, ChainVersion)]) -> Response {
+        let is_due = |&&(id, known): &&(ChainId, ChainVersion)| {
+            let version = self.table.get(id).map(|entry| entry.record.version);
+            version.is_some_and(|version| known <= version && version.last_rollback() <= Some(known))
+        };
+        let left = Vec::from_iter(chains.iter().filter(is_due).map(|&(id, _)| id));
+        self.announcing.extend(&left);
+        self.watched.extend(&left);
+        if left.is_empty() { Response::Done } else { Response::NotYet }
+    }
+
+    /// Call it during a review, when the chain goes on from copies that may lack what was written after `current_until`.
+    pub(super) fn roll_back(
+        &mut self,
+        chain: &mut ChainRecord,
+        current_until: VolumeRevisions,
+        missing: Vec<Membership>,
+    ) {
+        chain.may_have_lost_writes = true;
+        self.resumptions.push(Resumption::Behind { current_until, missing });
+    }
+
+    /// Until when all these copies were current. The first is the one that the chain relies on. The others can bring back
+    /// writes that the chain dropped after they left.
+    pub(super) fn all_current_until(
+        &self,
+        chain: ChainId,
+        copies: impl IntoIterator<Item = TargetId>,
+    ) -> VolumeRevisions {
+        let mut moments = copies.into_iter().map(|target| self.current_until(target, chain));
+        let first = moments.next().flatten().cloned().unwrap_or_default();
+        moments.flatten().fold(first, |earliest, moment| earliest.earliest(moment))
+    }
+
+    /// Until when an unproven chain's members were current. They have been merged, so each has what the best had.
+    pub(super) fn members_current_until(&self, chain: &ChainRecord) -> VolumeRevisions {
+        let moments = chain.members.iter().filter_map(|it| self.current_until(it.target, chain.id));
+        moments.max().cloned().unwrap_or_default()
+    }
+
+    /// `moment`, or an earlier one if the chain may yet get writes from before it, by merging a copy that is away.
+    pub(super) fn unless_unverified(&self, chain: ChainId, moment: VolumeRevisions) -> VolumeRevisions {
+        match self.rollbacks.get(&chain).and_then(|it| it.unverified.as_ref()) {
+            Some(unverified) => moment.earliest(&unverified.current_until),
+            None => moment,
+        }
+    }
+
+    /// Stores what the review of a chain has found. Returns the number of the chain's next version.
+    pub(super) fn record_rollbacks(&mut self, next: &ChainRecord, batch: &mut Batch) -> ChainVersion {
+        let (resumptions, at) = (std::mem::take(&mut self.resumptions), next.version.next_rollback());
+        let mut is_rolled_back = self.announcing.remove(&next.id);
+        let stored = self.rollbacks.get(&next.id);
+        if self.upgrade.level.allows(Feature::Doubts) && (stored.is_some() || !resumptions.is_empty()) {
+            let mut rollbacks = stored.cloned().unwrap_or_default();
+            self.count_merges(next, &mut rollbacks);
+            resumptions.into_iter().for_each(|it| self.add_resumption(next, &mut rollbacks, it));
+            rollbacks.unverified.take_if(|_| next.unreconciled.is_empty() && next.absentees.is_empty());
+            is_rolled_back |= rollbacks.entries.last().is_some_and(|entry| entry.at == at);
+            if stored != Some(&rollbacks) {
+                batch.put(Record::Rollbacks(next.id, rollbacks));
+            }
+        }
+        if is_rolled_back && !Bug::RollbackUnannounced.is_on() {
+            at
+        } else {
+            ChainVersion(next.version.0 + 1)
+        }
+    }
+
+    fn add_resumption(&self, next: &ChainRecord, rollbacks: &mut Rollbacks, resumption: Resumption) {
+        let at = next.version.next_rollback();
+        match resumption {
+            Resumption::VouchedFor(current_until) => rollbacks.leave_unverified(current_until, true),
+            Resumption::Behind { current_until, missing } => {
+                rollbacks.leave_unverified(current_until.clone(), false);
+                rollbacks.push(at, current_until, missing);
+            }
+            Resumption::ContradictedBy(absentee) => {
+                let current_until = match rollbacks.unverified.take() {
+                    Some(unverified) if unverified.is_vouched_for => unverified.current_until,
+                    None => VolumeRevisions::default(),
+                    covered => return rollbacks.unverified = covered,
+                };
+                let missing = vec![self.fleet.membership(absentee)];
+                self.add_resumption(next, rollbacks, Resumption::Behind { current_until, missing });
+            }
+        }
+    }
+
+    fn count_merges(&self, next: &ChainRecord, rollbacks: &mut Rollbacks) {
+        let before = &self.table[next.id].record;
+        let is_merged = |it: &mut Membership| {
+            next.has_member(it.target) && before.is_unreconciled(it.target)
+                || Bug::RollbackUndoneUnmerged.is_on() && !next.may_resume_from(it.target)
+        };
+        for entry in &mut rollbacks.entries {
+            for merged in Vec::from_iter(entry.missing.extract_if(.., is_merged)) {
+                let Some(target) = self.fleet.targets.get(&merged.target) else { continue };
+                if !self.fleet.is_old_copy(merged) {
+                    let have_all_agreed = entry.has_merged_one && entry.missing.is_empty();
+                    entry.is_undone |= target.record.is_intact_since(merged) || have_all_agreed;
+                    entry.has_merged_one = true;
+                }
+            }
+        }
+    }
+}

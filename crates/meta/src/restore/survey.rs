@@ -1,0 +1,102 @@
+//! Compares a restored tree with the chains, and records the [damage](super::damage) that it finds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_chunk_client::{ChunkClient, Deadline, Error};
+use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, Era, InPlaceChange};
+use catena_wire::manager::{Admin, MAX_CHAINS_ASKED, Request, Response};
+use catena_wire::meta::{Name, VolumeId};
+use catena_wire::storage::ChunkCopy;
+
+use super::damage::{BackupTime, Damage, open_doubt};
+use crate::check::Expected;
+use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
+use crate::tree::Tree;
+use crate::worker::in_parallel;
+
+const THREADS: usize = 32;
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns the paths of the files, live or in snapshots, that have lost bytes or may have. Those now read as an error.
+pub async fn record_damage(
+    tree: &mut Tree,
+    (backup, era): (&BackupTime, Era),
+    guard: &LineageGuard<'_>,
+    chunks: &ChunkClient,
+) -> Result<Vec<Name>> {
+    let survey = Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree) };
+    let changed = tokio::task::block_in_place(|| survey.search_all())
+        .context("every chain must serve, or be abandoned: see 'catena status'")?;
+
+    let mut damaged = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
+    damaged.extend(changed.iter().map(|it| it.chunk));
+    damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
+    let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
+    let chains = BTreeSet::from_iter(changed.iter().filter(|it| it.is_overwritten).map(|it| it.chain));
+    for chains in Vec::from_iter(chains).chunks(MAX_CHAINS_ASKED) {
+        let order = Request::Admin(Admin::AnnounceDoubts(versions(guard, chains).await?));
+        ensure!(guard.ask(&order).await? == Response::Done, UNKNOWN_ANSWER);
+        for (chain, version) in versions(guard, chains).await? {
+            open_doubt(tree, era, chain, version.last_rollback().context(UNKNOWN_ANSWER)?);
+        }
+    }
+    Damage::record_all(changed, tree);
+    Ok(paths)
+}
+
+async fn versions(guard: &LineageGuard<'_>, chains: &[ChainId]) -> Result<Vec<(ChainId, ChainVersion)>> {
+    let Response::Rollbacks(chains) =
+        guard.ask(&Request::Rollbacks(guard.volume.0.into(), chains.into())).await?
+    else {
+        bail!(UNKNOWN_ANSWER)
+    };
+    Ok(chains.into_iter().map(|it| (it.chain, it.version)).collect())
+}
+
+struct Survey<'a> {
+    tree: &'a Tree,
+    volume: VolumeId,
+    backup: &'a BackupTime,
+    chunks: &'a ChunkClient,
+    expected: Expected,
+}
+
+impl Survey<'_> {
+    fn search_all(&self) -> Result<Vec<Damage>, Error> {
+        self.chunks.wait_for_table(Deadline::within(TIMEOUT))?;
+        let chains = Vec::from_iter((0..self.chunks.chain_count()).map(ChainId));
+        let found = in_parallel(&chains, THREADS, |&chain| self.search(chain));
+        Ok(found.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Notes the chain's chunks as seen, and returns those that have changed.
+    fn search(&self, chain: ChainId) -> Result<Vec<Damage>, Error> {
+        let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
+        let (mut unrecorded, mut changed) = (Vec::<ChunkCopy>::new(), Vec::new());
+        let damage = |copy: &ChunkCopy, change| self.backup.damage(self.tree, chain, copy, change);
+        while after.is_some_and(|chunk| chunk.inode <= self.volume.last_inode())
+            && let Some((_, page)) =
+                self.chunks.inspect(chain, after, false, Deadline::within(TIMEOUT))?.pop()
+        {
+            after = page.continue_after;
+            for copy in page.copies {
+                if unrecorded.first().is_some_and(|first| first.chunk.inode != copy.chunk.inode) {
+                    unrecorded.clear();
+                }
+                if self.expected.see(chain, copy.chunk) {
+                    match copy.in_place_change.and_then(|change| damage(&copy, change)) {
+                        Some(found) => changed.push(found),
+                        None => unrecorded.extend(self.backup.predates_records.then_some(copy)),
+                    }
+                } else if copy.chunk.is_fence() {
+                    // Below format level 5, a cut left no trace but the fence before it. That comes after its file's chunks.
+                    let cut = InPlaceChange::Cut(copy.fence.unwrap_or(Epoch(u64::MAX)));
+                    changed.extend(unrecorded.iter().filter_map(|copy| damage(copy, cut)));
+                }
+            }
+        }
+        Ok(changed)
+    }
+}

@@ -1,0 +1,132 @@
+//! Says how late a chunk may have been written, as a revision of the volume's log.
+//!
+//! Each file records where its last write epoch ended ([`LastWrite`]). That would put all its chunks at the time of its
+//! newest write. So a file that is written again after a snapshot or a rollback first saves the old value, as a [`Milestone`].
+//!
+//! Invariant: no answer is too early. Without a record, the answer is when the volume began to keep them, or else "now".
+
+use catena_types::sabotage::Bug;
+use catena_types::{ChunkId, Epoch, InodeId};
+use serde::{Deserialize, Serialize};
+
+use super::views::View;
+use super::{Change, Inode, Tree};
+
+/// Later than every revision: a write may be in progress.
+pub const NOW: u64 = u64::MAX;
+/// Beyond this many, a file's oldest snapshots count as having the age of a newer one.
+const MAX_MILESTONES: usize = 8;
+
+/// Where a file's last write epoch ended, and whether the file is *dense*: it has never had a gap or a hole, so each of its
+/// chunks holds all its bytes. Every inode has one, so the two share a word. The default is for a file with no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWrite(u64);
+
+impl LastWrite {
+    pub fn new(revision: u64, is_dense: bool) -> Self {
+        Self(revision << 1 | u64::from(is_dense))
+    }
+
+    pub fn revision(self) -> u64 {
+        self.0 >> 1
+    }
+
+    pub fn is_dense(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// A file's [`LastWrite`] as it was when a write epoch began, or when the file was removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// The latest epoch at the time.
+    pub epoch: Epoch,
+    /// The chunks of lower generations were frozen by then.
+    pub frozen_below: u64,
+    pub last_write: LastWrite,
+}
+
+/// What is known of the chunks that one inode created, beyond its [`LastWrite`]. It lasts while any layout may name them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteHistory {
+    /// Oldest first.
+    pub milestones: Vec<Milestone>,
+    /// The operator has accepted the chunks in the doubts that were noticed up to this epoch.
+    pub accepted: Epoch,
+    /// The generation and the index of each chunk that a restore found changed in place, in order.
+    pub changed_since_backup: Vec<(u64, u64)>,
+}
+
+impl Inode {
+    /// The file's chunks must hold every byte below this.
+    pub fn dense_size(&self) -> u64 {
+        if self.last_write.is_dense() { self.record.size } else { 0 }
+    }
+}
+
+impl Tree {
+    /// Every write to the chunk that began before the epoch `as_of` had ended by this revision.
+    pub fn written_until(&self, ChunkId { inode, generation, .. }: ChunkId, as_of: Epoch) -> u64 {
+        let Some(recorded_from) = self.writes_recorded_from else { return NOW };
+        let milestone =
+            self.milestones(inode).iter().find(|it| it.epoch >= as_of || it.frozen_below > generation);
+        let last_write = match (milestone, self.inodes.get(&inode)) {
+            (Some(milestone), _) => milestone.last_write,
+            _ if self.write_epochs.contains_key(&inode) && !Bug::OpenEpochUndoubted.is_on() => return NOW,
+            (None, Some(file)) => file.last_write,
+            (None, None) if self.layouts_using(inode).next().is_some() => LastWrite::default(),
+            (None, None) => return NOW,
+        };
+        last_write.revision().max(recorded_from)
+    }
+
+    /// Whether the file was dense when its snapshot was taken.
+    pub fn is_dense_view(&self, view: &View) -> bool {
+        let after =
+            self.milestones(view.member).iter().find(|it| it.frozen_below >= view.snapshot.frozen_below);
+        let live = || self.inodes.get(&view.member).map(|file| file.last_write);
+        after.map(|it| it.last_write).or_else(live).is_some_and(LastWrite::is_dense)
+    }
+
+    /// The change that saves a live file's [`LastWrite`] before a write epoch begins, if a snapshot or a doubt needs it.
+    pub fn milestone_before_write(&self, inode: InodeId, epoch: Epoch) -> Option<Change> {
+        let (file, frozen_below) = (self.inodes.get(&inode)?, self.frozen_below(inode));
+        let (saved_at, saved_below) =
+            self.milestones(inode).last().map(|it| (it.epoch, it.frozen_below)).unwrap_or_default();
+        let has_new_doubt = self.doubts.last_noticed() > saved_at && !file.layout.is_empty();
+        let milestone = Milestone { epoch, frozen_below, last_write: file.last_write };
+        (has_new_doubt || frozen_below > saved_below).then(|| self.with_milestone(inode, milestone))
+    }
+
+    /// The same before a file is removed, if other layouts may name its chunks.
+    pub fn milestone_before_removal(&self, inode: InodeId, epoch: Epoch) -> Option<Change> {
+        let milestone =
+            Milestone { epoch, frozen_below: u64::MAX, last_write: self.inodes.get(&inode)?.last_write };
+        let is_saved =
+            self.milestones(inode).last().is_some_and(|it| it.frozen_below >= self.frozen_below(inode));
+        (self.layouts_using(inode).nth(1).is_some() && !is_saved)
+            .then(|| self.with_milestone(inode, milestone))
+    }
+
+    fn with_milestone(&self, inode: InodeId, milestone: Milestone) -> Change {
+        let mut history = self.write_histories.get(&inode).cloned().unwrap_or_default();
+        let milestones = &mut history.milestones;
+        milestones.push(milestone);
+        if milestones.len() > MAX_MILESTONES {
+            let is_for_doubt = |&position: &usize| {
+                let after =
+                    position.checked_sub(1).map(|before| milestones[before].epoch).unwrap_or_default();
+                self.doubts.noticed().any(|epoch| after < epoch && epoch <= milestones[position].epoch)
+            };
+            let position = (0..MAX_MILESTONES).find(|it| !is_for_doubt(it)).unwrap_or(0);
+            let (dropped, next) =
+                (milestones.remove(position).last_write, &mut milestones[position].last_write);
+            *next = LastWrite::new(next.revision(), next.is_dense() && dropped.is_dense());
+        }
+        Change::WriteHistory { inode, history: Some(history) }
+    }
+
+    fn milestones(&self, inode: InodeId) -> &[Milestone] {
+        self.write_histories.get(&inode).map_or(&[], |history| &history.milestones)
+    }
+}

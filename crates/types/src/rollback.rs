@@ -1,0 +1,112 @@
+//! A *rollback* is a chain's resumption from copies that may lack some of its writes.
+//!
+//! The chain's version then leaps to the next multiple of 2^32. Replicas serve only requests that name their version, so
+//! no client can use the chain without learning of the rollback. A chunk's version includes the chain version of its last
+//! write, and so shows whether the chunk is from before the rollback.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::heartbeat::{Lineage, VolumeLineages};
+use crate::{Chain, ChainId, ChainVersion, Era, TargetId};
+
+const ROLLBACK_STEP: u64 = 1 << 32;
+
+impl ChainVersion {
+    /// The version at which the chain was last rolled back, if it ever was.
+    pub fn last_rollback(self) -> Option<Self> {
+        let start = self.0 - self.0 % ROLLBACK_STEP;
+        (start != Era::of_revision(start).first_revision()).then_some(Self(start))
+    }
+
+    /// The version that follows this one if the chain is rolled back.
+    pub fn next_rollback(self) -> Self {
+        let next = Self((self.0 + 1).next_multiple_of(ROLLBACK_STEP));
+        next.last_rollback().unwrap_or_else(|| next.next_rollback())
+    }
+}
+
+/// A moment, as the revision that each volume's log had reached by then. A volume that is not listed counts as zero, so the
+/// default is the beginning of time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeRevisions(Vec<(u32, u64)>);
+
+impl VolumeRevisions {
+    pub fn of(&self, volume: u32) -> u64 {
+        self.0.binary_search_by_key(&volume, |it| it.0).map_or(0, |position| self.0[position].1)
+    }
+
+    /// A moment that is no later than either.
+    pub fn earliest(&self, other: &Self) -> Self {
+        Self(self.0.iter().map(|&(volume, revision)| (volume, revision.min(other.of(volume)))).collect())
+    }
+}
+
+/// If a volume comes twice, its later entry counts.
+impl FromIterator<(u32, Lineage)> for VolumeRevisions {
+    fn from_iter<Lineages: IntoIterator<Item = (u32, Lineage)>>(lineages: Lineages) -> Self {
+        Self(BTreeMap::from_iter(lineages).into_iter().map(|(volume, it)| (volume, it.revision)).collect())
+    }
+}
+
+/// What a drive itself has recorded of how recent it is. The record goes back in time if the drive does.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DriveAge {
+    pub recorded_at: VolumeRevisions,
+    /// The chains in which the drive was serving then.
+    pub member_of: Vec<ChainId>,
+}
+
+impl DriveAge {
+    /// For a drive that knows of these lineages and chains.
+    pub fn of<'a>(
+        drive: TargetId,
+        volumes: &VolumeLineages,
+        chains: impl Iterator<Item = &'a Chain>,
+    ) -> Self {
+        let serving = chains.filter(|chain| chain.has_member(drive) && !chain.withholds_reads);
+        Self {
+            recorded_at: volumes.0.iter().copied().collect(),
+            member_of: serving.map(|chain| chain.id).collect(),
+        }
+    }
+}
+
+/// One chain's rollbacks, as the manager tells them to one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainRollbacks {
+    pub chain: ChainId,
+    /// The list is complete as of this version.
+    pub version: ChainVersion,
+    /// Oldest first.
+    pub rollbacks: Vec<Rollback>,
+}
+
+/// One rollback of a chain, for one volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollback {
+    pub at: ChainVersion,
+    /// The chain has every write of the write epochs that had ended by this revision of the volume's log.
+    pub current_until: u64,
+    /// The missing copies have returned, so the chain lacks nothing after all.
+    pub is_undone: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_shows_the_last_rollback_and_a_new_era_is_none() {
+        let in_new_era = ChainVersion(Era::default().next().unwrap().first_revision());
+        for version in [ChainVersion(1), in_new_era, ChainVersion(in_new_era.0 + 7)] {
+            assert_eq!(version.last_rollback(), None);
+        }
+        for version in [ChainVersion(1), ChainVersion(in_new_era.0 - 1), in_new_era] {
+            let rollback = version.next_rollback();
+            assert!(rollback > version && rollback.next_rollback() > rollback);
+            assert_eq!(ChainVersion(rollback.0 + 9).last_rollback(), Some(rollback));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Questions about chunks that may hold old bytes, because their chain was rolled back or their volume restored.
+
+use catena_types::{ChainId, ChainVersion, ChunkId};
+use serde::{Deserialize, Serialize};
+
+/// Asks whether a chunk is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoubtQuery {
+    /// The chain that stores the chunk.
+    pub chain: ChainId,
+    /// The answer takes account of every rollback up to this version of the chain.
+    pub version: ChainVersion,
+    /// The chunk, under the inode that created it.
+    pub chunk: ChunkId,
+}
+
+/// The answer to a [`DoubtQuery`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// None of the volume's chunks on the chain is in doubt. That holds until the chain's next rollback.
+    ChainIsClear,
+    /// The same, for this chunk only.
+    ChunkIsClear,
+    /// The chunk is in doubt, unless it has been replaced. An operator may accept it at any time.
+    InDoubt {
+        /// The chunk has been replaced if it was last written at this version of its chain, or later.
+        before: ChainVersion,
+        /// How many of its bytes a file may use. A write that replaces the chunk must cover them all.
+        length: u32,
+    },
+}
