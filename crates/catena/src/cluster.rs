@@ -40,6 +40,14 @@ impl Address {
         Cluster::new(&credentials, &managers)
     }
 
+    /// The directory that was given, if it is in a FUSE mount and so is no lab's.
+    pub fn mounted_directory(&self) -> Option<&Path> {
+        const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+        self.lab
+            .as_deref()
+            .filter(|&path| rustix::fs::statfs(path).is_ok_and(|it| it.f_type == FUSE_SUPER_MAGIC))
+    }
+
     /// Returns the path of the credentials, and the managers' addresses.
     pub fn resolve(&self) -> Result<(PathBuf, Vec<SocketAddr>)> {
         match (&self.lab, &self.credentials) {

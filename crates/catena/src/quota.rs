@@ -38,6 +38,13 @@ struct Row {
 }
 
 pub fn run(options: &Options) -> Result<()> {
+    if let Some(directory) = options.address.mounted_directory() {
+        bail!(
+            "a quota belongs to a volume, so leave out {} and choose one with --volume. To limit a directory that is \
+             not a volume, make one with `catena graft` and move the files there",
+            directory.display()
+        );
+    }
     let cluster = options.address.connect()?;
     let status = cluster.status()?;
     let limits = Vec::from_iter(options.bytes.into_iter().chain(options.files));

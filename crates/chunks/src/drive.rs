@@ -277,6 +277,11 @@ impl Drive {
         self.engine.space.lock().report(allocatable_bytes)
     }
 
+    /// Describes a failure of one of the `record_` methods, unless that method has since succeeded.
+    pub fn unsaved_record(&self) -> Option<String> {
+        self.engine.directory.unsaved_record()
+    }
+
     /// The drive's file system, which other drives may share.
     pub fn file_system(&self) -> Option<catena_types::heartbeat::FileSystem> {
         let (id, available_bytes) =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
+use catena_wire::conditions;
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Release, VolumeId};
 
 use crate::client::{Core, RECALL_THREADS, TASK_THREADS};
@@ -65,26 +66,31 @@ impl Core {
         }
     }
 
-    /// Errors are ignored here: they have been recorded for the handles, or they mean that the client has stopped.
+    /// A task that fails is due again. Dropped writes are no such failure: they are recorded for the handles.
     fn do_task(self: &Arc<Self>, inode: &Arc<Inode>) {
         let mut state = inode.state.lock();
-        let release = match due_task(&state, Moment::now()) {
-            Some(Task::Sync) => self.sync_and_tell_meta(inode, &mut state).ok().and(None),
-            Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
-            Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
-            Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).ok(),
-            Some(Task::Forget) => Some(self.inodes.forget(inode, &mut state)),
-            Some(Task::WithdrawAsAppender) => self.withdraw_as_appender(inode, &mut state).ok().and(None),
+        let outcome = match due_task(&state, Moment::now()) {
+            Some(Task::Sync) => self.sync_and_tell_meta(inode, &mut state).map(|_| None),
+            Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).map(|_| None),
+            Some(Task::StepDown) => self.step_down(inode, &mut state).map(|_| None),
+            Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).map(Some),
+            Some(Task::Forget) => Ok(Some(self.inodes.forget(inode, &mut state))),
+            Some(Task::WithdrawAsAppender) => self.withdraw_as_appender(inode, &mut state).map(|_| None),
             Some(Task::WithdrawAsWriter) => {
                 inode.withdraw_as_writer(&mut state);
-                None
+                Ok(None)
             }
-            Some(Task::BecomeWriter) => inode.become_writer(&mut state).ok().and(None),
-            None => None,
+            Some(Task::BecomeWriter) => inode.become_writer(&mut state).map(|_| None),
+            None => Ok(None),
         };
         state.has_task = false;
         drop(state);
-        inode.session.release(release.as_slice());
+        if !self.sessions.is_stopped() {
+            let failure = format_args!("background work on inode {} fails", inode.id);
+            inode
+                .session
+                .release(conditions::watch("client_task_fails", failure, outcome).flatten().as_slice());
+        }
     }
 
     fn give_back(self: &Arc<Self>, mut releases: Vec<Release>) {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use catena_types::{ChainId, ChainVersion, Moment, TargetId};
+use catena_wire::conditions;
 use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, LeaderClient};
 use parking_lot::Mutex;
@@ -109,8 +110,23 @@ impl Server {
                 self.reformat_damaged_drives(&manager);
             }
             self.bays.reopen_failed(|| may_ask.then(|| every_chain_is_served(&manager)));
+            self.raise_conditions();
             std::thread::sleep(RECOVERY_INTERVAL);
         }
+    }
+
+    /// Reports the troubles of drives that are still in service.
+    fn raise_conditions(&self) {
+        let working = || self.targets().filter(|(_, target)| !target.has_failed());
+        let unsaved = working().find_map(|(_, target)| target.drive.unsaved_record());
+        conditions::watch(
+            "drive_records_unsaved",
+            "a record that recovery needs cannot be saved",
+            unsaved.map_or(Ok(()), Err),
+        );
+        let full = working().find(|(_, target)| target.drive.is_file_system_full());
+        let full = full.map_or(Ok(()), |(number, _)| Err(format!("free some space on drive {number}")));
+        conditions::watch("file_system_full", "another program has filled a drive's file system", full);
     }
 
     fn reformat_damaged_drives(&self, manager: &LeaderClient<Manager>) {

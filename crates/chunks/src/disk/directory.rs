@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::{Lineage, TermPosition};
 use catena_types::{ChainId, ChunkId, ClusterId, FormatLevel, TargetId, checksum};
+use parking_lot::Mutex;
 use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW, fstatvfs, futimens};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,8 @@ pub struct Directory {
     path: PathBuf,
     lock: File,
     read_errors: Arc<AtomicU64>,
+    /// The small files whose last write failed, and why.
+    unsaved: Mutex<BTreeMap<String, String>>,
 }
 
 impl Directory {
@@ -85,7 +88,13 @@ impl Directory {
             return Err(refuse("not a directory; name an empty directory on the drive".into()));
         }
         match lock.try_lock() {
-            Ok(()) => Ok(Self { disk, path: path.into(), lock, read_errors: Arc::default() }),
+            Ok(()) => Ok(Self {
+                disk,
+                path: path.into(),
+                lock,
+                read_errors: Arc::default(),
+                unsaved: Mutex::default(),
+            }),
             Err(TryLockError::WouldBlock) => {
                 Err(refuse("locked by a running storage server; stop it, or name another directory".into()))
             }
@@ -211,6 +220,10 @@ impl Directory {
 
     /// Overwrites the volume's own sector, which is atomic and takes one sync.
     pub fn record_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
+        self.note_outcome(POSITIONS_FILE, self.write_positions(volume, positions))
+    }
+
+    fn write_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
         let file = self.open(POSITIONS_FILE).or_else(|_| self.create(POSITIONS_FILE))?;
         let mut sector = encode_checked(&positions);
         sector.resize(SECTOR_BYTES, 0);
@@ -227,6 +240,31 @@ impl Directory {
 
     /// Atomically and durably replaces one of the [`SIDECAR_FILES`].
     pub fn write_sidecar(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.note_outcome(name, self.replace_sidecar(name, value))
+    }
+
+    /// Remembers a failure to write a small file, until a later write succeeds.
+    fn note_outcome<E: ToString>(
+        &self,
+        name: &str,
+        outcome: std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        match &outcome {
+            Ok(()) => self.unsaved.lock().remove(name),
+            Err(error) => self.unsaved.lock().insert(name.into(), error.to_string()),
+        };
+        outcome
+    }
+
+    /// One of the small files whose last write failed, with the error.
+    pub fn unsaved_record(&self) -> Option<String> {
+        self.unsaved
+            .lock()
+            .first_key_value()
+            .map(|(name, error)| format!("{}: {error}", self.path.join(name).display()))
+    }
+
+    fn replace_sidecar(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
         let (body, temporary) =
             (postcard::to_stdvec(value).map_err(io::Error::other)?, format!("{name}.new"));
         // A crash may have left the temporary file behind.
