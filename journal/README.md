@@ -101,6 +101,7 @@ that earlier entries use. These recur everywhere:
 | [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
 | [Small files](small-files.md) | Creating a small file in two durable steps instead of three |
 | [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
+| [Room](room.md) | Refusing a write on a full cluster before it is buffered |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 
 ## Snapshots
@@ -195,6 +196,7 @@ that earlier entries use. These recur everywhere:
 |---|---|
 | [Configuration](configuration.md) | One definition of each setting, and bugs found by listing an operator's mistakes |
 | [The install](install.md) | Running the installation guide and the runbook as written, under load |
+| [Conditions](conditions.md) | One list of what is wrong, for the status, the doctor and the alerts |
 | [Monitoring](monitoring.md) | Metrics and a status page that scale to 3,000 hosts |
 | [fsck](fsck.md) | Checking a live cluster without false alarms |
 | [Backups](backup.md) | Restoring old metadata safely when the file data has changed since |

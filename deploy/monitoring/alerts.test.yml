@@ -28,6 +28,8 @@ tests:
       - {series: 'catena_mount_errors_total{errno="EDQUOT"}', values: 0+1x70}
       - {series: 'catena_mount_lacks_syncfs', values: 0x70}
       - {series: 'catena_cluster_free_bytes', values: 16x70}
+      - {series: 'catena_cluster_health{health="degraded"}', values: 1x70}
+      - {series: 'catena_cluster_health{health="unavailable"}', values: _x5 1 stale}
       - {series: 'catena_cluster_capacity_bytes', values: 100x70}
       - {series: 'catena_volume_failing_schedules', values: 0x70}
       - {series: 'catena_volume_limit_used', values: 79x70}
@@ -70,6 +72,9 @@ tests:
       - {series: 'catena_mount_lacks_syncfs{instance="a"}', values: 1x40}
       - {series: 'catena_mount_lacks_syncfs{instance="b"}', values: 1x40}
       - {series: 'catena_cluster_free_bytes', values: 14x40}
+      - {series: 'catena_cluster_health{health="full"}', values: 1x40}
+      - {series: 'catena_node_condition{name="writes_dropped", instance="a"}', values: 1x40}
+      - {series: 'catena_node_condition{name="writes_dropped", instance="b"}', values: 1x40}
       - {series: 'catena_cluster_capacity_bytes', values: 100x40}
       - {series: 'catena_volume_failing_schedules', values: 1x40}
       - {series: 'catena_volume_limit_used', values: 81x40}
@@ -83,6 +88,8 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
+          - {labels: '{alertname="CatenaApplicationsAffected"}', value: 1}
+          - {labels: '{alertname="CatenaNodeCondition"}', value: 1}
           - {labels: '{alertname="CatenaChainsUnavailable"}', value: 1}
           - {labels: '{alertname="CatenaChainsReadOnly"}', value: 1}
           - {labels: '{alertname="CatenaPartFaulty"}', value: 1}

@@ -7,12 +7,28 @@
 groups:
   - name: catena
     rules:
+      - alert: CatenaApplicationsAffected
+        expr: max without (instance) (catena_cluster_health{health!~"healthy|warning|degraded"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is {{ $labels.health }}, so some calls wait or fail. `catena status` says why"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationsaffected
+
+      - alert: CatenaNodeCondition
+        expr: count by (name, health) (catena_node_condition)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes report {{ $labels.name }}. `catena status` and their logs say more"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenanodecondition
+
       - alert: CatenaChainsUnavailable
         expr: max without (instance) (catena_cluster_chains{state="unavailable"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} chains have no replica that is up. Reads and writes of their data wait"
+          summary: "{{ $value }} chains serve nothing. Reads and writes of their data wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsunavailable
 
       - alert: CatenaChainsReadOnly
