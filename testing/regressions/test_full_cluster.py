@@ -4,6 +4,7 @@ import errno
 import gzip
 import itertools
 import json
+import mmap
 import os
 import pickle
 import random
@@ -288,3 +289,32 @@ def test_a_preallocated_file_can_be_written_after_others_have_filled_the_cluster
         expect(outcome == 4 * MIB, f"write {number} gives {outcome!r}")
     expect_clean_close(descriptor)
     expect_stream(lab.path(1, "file"), 4 * MIB, 150)
+
+
+def test_a_mapping_can_fill_most_of_the_free_space(lab: Lab) -> None:
+    lab.up("--drive-gib=1", servers=1)
+    leave_free(lab, 150)
+    with lab.path(0, "file").open("w+b") as file:
+        file.truncate(100 * MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            for number in range(100):
+                mapping.write(piece(number, MIB))
+            outcome = attempt(mapping.flush, seconds=90)
+    expect(outcome is None, f"msync gives {outcome!r}")
+    expect_stream(lab.path(1, "file"), MIB, 100)
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+def test_the_previous_releases_mounts_write_throughout_an_upgrade_and_then_lose_nothing(lab: Lab) -> None:
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    lab.up("--drive-gib=1", "--etcd", servers=1)
+    servers = [
+        path.name for path in (lab.directory / "pid").iterdir() if path.name.startswith(("meta", "manager"))
+    ]
+    for node in sorted(servers, reverse=True):
+        lab.do("upgrade", node, "--binary", new)
+        outcome = attempt(write_file, lab.path(0, node), piece(0, 8 * MIB))
+        expect(outcome is None, f"after the upgrade of {node}, a write gives {outcome!r}")
+    count = stream(lab.path(0, "file"), 4 * MIB)
+    expect(count > 200, f"only {4 * count} MiB fitted")
+    expect_stream(lab.path(1, "file"), 4 * MIB, count)

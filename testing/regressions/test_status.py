@@ -101,8 +101,8 @@ def test_a_drive_that_cannot_save_its_records_is_reported(lab: Lab) -> None:
 def test_a_failing_snapshot_schedule_is_reported(lab: Lab) -> None:
     lab.up(mounts=1)
     (tree := lab.path(0, "tree")).mkdir()
-    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 100)
-    lab.admin("quota", "--files", 1)
+    write_file(tree / ".snapshots", b"in the way")
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 100, check=False)
     expect_verdict(lab, "snapshot_schedule_fails", "warning", 0)
 
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::Moment;
+use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, Request, Response};
-use catena_wire::{Error, LeaderClient};
 
 use crate::term::Term;
 use crate::volume::Supply;
@@ -21,7 +21,8 @@ pub async fn renew_for_ever(term: &Arc<Term>, manager: &LeaderClient<Manager>) -
         let set = |supply| term.with_volume(|volume| volume.set_supply(supply));
         match manager.round(&request, ATTEMPT_TIMEOUT, Instant::now() + 4 * ATTEMPT_TIMEOUT).await {
             Ok(Response::Room(room)) => set(Supply::Known(room, asked)),
-            Err(Error::Unsupported { .. }) => set(Supply::Unlimited),
+            // The claim was downgraded for a manager of the previous release.
+            Ok(Response::Era(_)) => set(Supply::Unlimited),
             // The last limit stays, and writes beyond it wait.
             answer => tracing::debug!(?answer, "the manager has not said how much room there is"),
         }

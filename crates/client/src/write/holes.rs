@@ -9,7 +9,7 @@ use catena_wire::meta::{self, Operation, Want};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use super::{quota, range_of};
+use super::range_of;
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -135,7 +135,7 @@ impl Core {
         loop {
             self.lease(inode, state, Want::Own)?;
             match state.missing_quota_to_punch(range, range.end.max(state.attributes.size)) {
-                Some(missing) => quota::ask(inode, state, missing)?,
+                Some(missing) => self.ask_for_quota(inode, state, missing)?,
                 None => return Ok(()),
             }
         }
@@ -159,7 +159,7 @@ impl Core {
             file.check_writes(&state)?;
             state.frozen.check_not_lost(&range)?;
             if let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size) {
-                quota::ask(inode, &mut state, missing)?;
+                self.ask_for_quota(inode, &mut state, missing)?;
             } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
                 inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;
             } else {

@@ -24,7 +24,7 @@ use catena_types::{Buffer, InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
 use rustix::io::Errno;
 
-use super::{MAX_STEP_BYTES, owner, quota, range_of};
+use super::{MAX_STEP_BYTES, owner, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
@@ -334,7 +334,7 @@ impl Core {
             } else if !state.pending_appends.is_empty() {
                 self.await_appends(inode, state)?;
             } else if let Some(missing) = state.missing_quota(&range) {
-                quota::ask(inode, state, missing)?;
+                self.ask_for_quota(inode, state, missing)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
                 && let Some(merged) = self.read_and_merge(inode, state, &range, run)?
             {

@@ -461,7 +461,7 @@ impl Core {
             return Ok(None);
         }
         if let Some(missing) = state.missing_quota(&range) {
-            return self.ask_or_drain(inode, state, missing).map(|()| None);
+            return self.ask_for_quota(inode, state, missing).map(|()| None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
         let uncopied = write

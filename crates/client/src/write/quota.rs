@@ -129,9 +129,11 @@ impl State {
 }
 
 impl Core {
-    /// As [`ask`]. But meta counts what was unsent for as long as the call waits, so this first sends everything if there
+    /// The caller must check again what is missing, and whether it still owns the file.
+    ///
+    /// Meta counts what was unsent for as long as the call waits, so this first sends everything if there
     /// is no room at once.
-    pub(super) fn ask_or_drain(
+    pub(super) fn ask_for_quota(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -148,8 +150,7 @@ impl Core {
     }
 }
 
-/// The caller must check again what is missing, and whether it still owns the file.
-pub(super) fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()> {
+fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()> {
     let MissingQuota { allocated_bytes, copied_bytes, overwritten_bytes, is_overwrite, room } = missing;
     let owner = state.owner.as_mut().expect("only an owner has a quota grant");
     if std::mem::replace(&mut owner.is_asking_for_quota, true) {
