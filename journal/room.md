@@ -35,13 +35,14 @@ places at least a third of what the best choice would. Ordinary choices place ne
 The cost is that the last of the space is handed out in rounds of about half a second.
 
 **Meta** counts room as held until its bytes are on the drives, and then as spent until a later measurement. An owner says in each request how much it has not yet sent.
-A write that finds no room waits up to 10 s if other promises or deletions may free some, and is otherwise refused at once.
+A write that is beyond the limit but within the free space waits its turn. One that does not fit waits up to 10 s if other promises or deletions may free some, and is otherwise refused at once.
 
 ## Wrong guesses
 
 - *Counting everything since an owner's last commit is close enough.* Bytes that are already on the drives then count twice, for 5 s. A checkpoint would stall at a quarter of the free space.
   Hence the unsent bytes in the request, and the recall of range leases while room is short.
 - *The allocated size says what a write takes.* A write into a sparse chunk leaves it unchanged, and takes up to 4 MiB. So overwrites use the grant too.
+- *Ten seconds is enough to wait.* With slow drives, a third of the free space stays promised for longer, and writes that fitted were refused.
 - *Refusing the `write` is enough.* Python buffers `st_blksize`, 128 KiB, and writes the rest of a file inside the `close` whose error it ignores. So a first write of up to that size,
   or one shorter than its predecessor, may use the margin, and creating a file fails before the margin runs out.
 
@@ -59,5 +60,5 @@ In the planner's model, a first version still left a drive of 1 TiB with 10 GiB,
 
 ## Tests
 
-`testing/regressions/test_full_cluster.py` fills labs through every path. Its 13 tests on mounts all failed before.
+`testing/regressions/test_full_cluster.py` fills labs through every path. Thirteen of its tests were run on the earlier code, and all failed.
 Models in `meta/src/volume/tests/room.rs` and `manager/src/planner/tests/space.rs` catch the five planted bugs of `Bug::FOR_MODEL_TESTS`.

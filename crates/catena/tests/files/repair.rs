@@ -279,7 +279,9 @@ fn a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first() {
         cluster.start(node).unwrap();
     }
     eventually("it has taken over", || {
-        cluster.status().is_ok_and(|it| it.chains.read_only == it.chains.total)
+        cluster
+            .status()
+            .is_ok_and(|it| !it.unproven.is_empty() && it.unproven.len() == it.chains.total as usize)
     });
     let stalled = read_in_background(&cluster.client(), "0");
     std::thread::sleep(WATCH);

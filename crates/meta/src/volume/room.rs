@@ -29,7 +29,8 @@ const IDLE_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=16 << 20;
 const MIN_MARGIN_BYTES: u64 = 4 << 20;
 /// A write waits this long at most for room that may be coming. Owners commit, and so give back room, every 5 s.
 const MAX_WAIT: Duration = Duration::from_secs(10);
-const PROMISES_SETTLE_WITHIN: Duration = Duration::from_secs(6);
+/// A write that fits waits longer, until nothing has been promised or stored for this long.
+const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 const DELETIONS_SHOW_WITHIN: Duration = Duration::from_millis(1500);
 /// No write is refused on the strength of an older figure. It waits instead.
 const MAX_FIGURE_AGE: Duration = Duration::from_secs(5);
@@ -56,6 +57,8 @@ pub struct RoomLedger {
     owners: BTreeMap<InodeId, OwnersRoom>,
     /// For owners, range leases and appends. Sizes come from clients, so the sums are wide.
     held_bytes: u128,
+    /// The part of that which owners are not known to use.
+    headroom_bytes: u128,
     /// Since the last tick.
     newly_spent_bytes: u128,
     /// What was spent before each recent tick.
@@ -115,6 +118,8 @@ impl RoomLedger {
         let earlier = earlier.unwrap_or_default();
         self.hold(room.held_bytes);
         self.release(earlier.held_bytes);
+        self.headroom_bytes += u128::from(room.held_bytes - room.used_bytes);
+        self.headroom_bytes -= u128::from(earlier.held_bytes - earlier.used_bytes);
         earlier
     }
 
@@ -208,10 +213,16 @@ impl Volume {
         if bytes <= limit.saturating_sub(ledger.promised_bytes()).max(preallocated) {
             return Ok(());
         }
-        let may_be_coming = bytes <= limit && now - ledger.last_promise < PROMISES_SETTLE_WITHIN
+        // The limit is a part of the free space, so slow drives can keep a write waiting that is sure to fit.
+        let is_queueing = bytes <= limit / 2
+            && bytes <= self.unallocated_bytes(room).saturating_sub(ledger.promised_bytes())
+            && ledger.held_bytes + ledger.spent_bytes > ledger.headroom_bytes
+            && now - ledger.last_promise < MAX_STANDSTILL;
+        let may_be_coming = bytes <= limit.max(self.unallocated_bytes(room))
+            && now - ledger.last_promise < MAX_WAIT
             || self.are_deletions_freeing_room(asked);
         let is_fresh = matches!(ledger.supply, Supply::Known(_, at) if now - at < MAX_FIGURE_AGE);
-        let waits = !is_fresh || may_be_coming && now - asked < MAX_WAIT;
+        let waits = !is_fresh || is_queueing || may_be_coming && now - asked < MAX_WAIT;
         Err(if waits { self.wait_for_time() } else { Error::NoSpace.into() })
     }
 
@@ -314,6 +325,10 @@ impl Volume {
 
     /// The manager does not yet know of the latest preallocations.
     fn room_limit(&self, room: Room) -> u64 {
-        room.limit_bytes.min(room.available_bytes.saturating_sub(self.quota_ledger.preallocated_bytes()))
+        room.limit_bytes.min(self.unallocated_bytes(room))
+    }
+
+    fn unallocated_bytes(&self, room: Room) -> u64 {
+        room.available_bytes.saturating_sub(self.quota_ledger.preallocated_bytes())
     }
 }

@@ -169,3 +169,20 @@ fn a_dead_owners_room_goes_to_others_once_they_are_short_of_it() {
     }
     rig.call(B, request(&live, 0, 0, 16 * MIB)).unwrap();
 }
+
+#[test]
+fn a_write_that_fits_is_not_refused_because_earlier_ones_are_slow() {
+    let mut rig = Rig::new();
+    rig.measure(600 * MIB);
+    let (slow, next) = (rig.make_owned(A, "slow"), rig.make_owned(B, "next"));
+    rig.call(A, request(&slow, 180 * MIB, 180 * MIB, 16 * MIB)).unwrap();
+    let ticket = rig.send(B, request(&next, 0, 0, 16 * MIB));
+    for _ in 0..30 {
+        assert_eq!(rig.wait(ticket, Duration::from_secs(1)), None);
+        rig.measure(600 * MIB);
+    }
+    rig.call(A, commit(&slow, 196 * MIB, AfterCommit::Release)).unwrap();
+    rig.pass(Duration::from_secs(1));
+    rig.measure(404 * MIB);
+    assert!(matches!(rig.wait(ticket, TICK), Some(Ok(_))));
+}
