@@ -4,7 +4,7 @@ import errno
 import os
 
 import pytest
-from harness import Lab, attempt, eventually, expect, read_file, write_file
+from harness import PAGE, Lab, Mapping, attempt, eventually, expect, in_thread, libc, read_file, write_file
 
 KINDS = {"fuseblk": [], "plain": ["--syncfs=false"], "read-only": ["--read-only"]}
 
@@ -34,6 +34,29 @@ def test_a_mount_corrects_its_kernel_although_its_mount_point_is_gone(lab: Lab, 
     for path in left:
         lab.run("umount", path)
     expect(eventually(mount.has_ended), "the mount's processes outlive it")
+
+
+def test_syncfs_and_the_own_calls_of_a_covered_mount_do_not_wait_for_each_other(lab: Lab) -> None:
+    lab.up()
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))
+    os.ftruncate(ours, PAGE)
+    mapping = Mapping(ours, PAGE)
+    lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0))
+
+    def store_and_sync() -> None:
+        for turn in range(100):
+            mapping.store(0, bytes([turn // 2]))
+            os.pwrite(ours, b"x", 100)
+            assert libc.syncfs(ours) == 0
+
+    def change() -> None:
+        for turn in range(100):
+            os.fchmod(theirs, 0o600 | turn % 8)
+            os.ftruncate(theirs, 2 * PAGE + turn % 3 * 1000)
+            os.fstat(ours)
+
+    outcomes = [call.outcome(100) for call in [in_thread(store_and_sync), in_thread(change)]]
+    expect(outcomes == [None, None], f"the calls give {outcomes}")
 
 
 def test_a_read_only_mount_changes_nothing_through_a_writable_bind_mount(lab: Lab) -> None:

@@ -175,7 +175,9 @@ impl Server {
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.is_read_only = options.read_only;
-        adapter.buffers_writes = buffers_writes;
+        if !buffers_writes {
+            adapter.stop_buffering();
+        }
         adapter.set_root(root);
         let makes_own_calls = check_privileges().is_ok();
         if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {

@@ -79,6 +79,7 @@ impl Adapter {
             let end = request.target_offset + copied;
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
+        self.finish_inherited(request.target_node, Handle(request.target))?;
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }
 

@@ -9,6 +9,7 @@ mod allocate;
 mod attributes;
 mod copy;
 mod immutable;
+mod inherited;
 mod joined_reads;
 mod joined_writes;
 mod locks;
@@ -31,6 +32,7 @@ mod truncate;
 mod write;
 mod write_backs;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
@@ -77,8 +79,8 @@ const AMBIGUOUS: Errno = Errno::INTR;
 pub struct Adapter {
     pub client: Client,
     pub is_read_only: bool,
-    /// Otherwise every write is durable when it returns.
-    pub buffers_writes: bool,
+    /// On a mount that buffers no writes: the inherited handles that would.
+    handles_to_sync: Option<HashSet<Handle>>,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
@@ -147,7 +149,7 @@ impl Adapter {
             mapped: Arc::new(MappedNodes::create()?),
             client,
             is_read_only: false,
-            buffers_writes: true,
+            handles_to_sync: None,
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
@@ -231,6 +233,7 @@ impl Adapter {
             }
             opcode::FALLOCATE => {
                 let _zeroing = self.fallocate(node, header, arguments.take()?)?;
+                self.finish_inherited_resize(node)?;
                 reply_early(&[]);
                 return Ok(None);
             }
@@ -242,6 +245,7 @@ impl Adapter {
             }
             opcode::SETATTR => {
                 let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
+                self.finish_inherited_resize(node)?;
                 reply_early(&answer);
                 return Ok(None);
             }

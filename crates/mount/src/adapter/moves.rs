@@ -18,6 +18,7 @@ use rustix::io::{Errno, Result};
 use super::attributes::entry_reply;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
+use crate::fuse::own_calls::close_descriptors_except;
 use crate::fuse::own_mount::open_root;
 use crate::kernel::nodes::{Dentry, MAX_MOVE_DEPTH, Nodes, ROOT_NODE};
 
@@ -39,8 +40,6 @@ struct Move {
     node: u64,
     parent: InodeId,
     name: Vec<u8>,
-    /// A request has come from the thread, so the mount point still leads here.
-    has_arrived: bool,
     /// The dentry for which the node has been returned.
     returned_for: Option<Dentry>,
 }
@@ -69,8 +68,7 @@ impl Mover {
     }
 
     fn is_own(&self, thread: u32) -> bool {
-        let mut current = self.current.lock();
-        current.as_mut().filter(|current| current.thread == thread).map(|it| it.has_arrived = true).is_some()
+        self.current.lock().as_ref().is_some_and(|current| current.thread == thread)
     }
 
     fn place(&self, node: u64) -> Result<Place> {
@@ -178,12 +176,10 @@ impl Mover {
         is_name_taken: bool,
     ) -> Result<Dentry> {
         let thread = rustix::thread::gettid().as_raw_pid() as u32;
-        *self.current.lock() =
-            Some(Move { thread, node, parent, name: name.clone(), has_arrived: false, returned_for: None });
+        *self.current.lock() = Some(Move { thread, node, parent, name: name.clone(), returned_for: None });
         let moved = self.open(names).and_then(|directory| open_child(&directory, &name).map(|_| directory));
-        let Move { has_arrived, returned_for, .. } = self.current.lock().take().expect("it was just set");
-        let directory =
-            moved.map_err(|errno| if errno == Errno::NOENT && has_arrived { Errno::STALE } else { errno })?;
+        let Move { returned_for, .. } = self.current.lock().take().expect("it was just set");
+        let directory = moved.map_err(|errno| if errno == Errno::NOENT { Errno::STALE } else { errno })?;
         let dentry = returned_for.ok_or(Errno::XDEV)?;
         if is_name_taken {
             // The kernel drops the name, so that `getcwd` fails instead of showing it.
@@ -211,15 +207,9 @@ impl Mover {
     }
 }
 
-/// Runs `work` on a thread that does not share this process's descriptors. A thread that waits for an answer from this
-/// process cannot be killed. If it kept `/dev/fuse` open, killing the mount would hang every call on it for ever.
+/// Runs `work` on a thread that does not share this process's descriptors.
 fn without_descriptors<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    let run = || {
-        // SAFETY: only this new thread's copy of the table loses the descriptors, and `work` uses none but those that it
-        // opens itself. Before Linux 5.9 the call just fails.
-        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        work()
-    };
+    let run = || close_descriptors_except(None).and_then(|()| work());
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("move".into()).spawn_scoped(scope, run);
         thread.map_err(|_| Errno::STALE)?.join().expect("a lookup does not panic")

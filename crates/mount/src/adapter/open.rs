@@ -55,7 +55,7 @@ impl Adapter {
     }
 
     pub(super) fn open_options(&self, flags: i32) -> OpenOptions {
-        OpenOptions::from_flags(if self.buffers_writes { flags } else { flags | libc::O_DSYNC })
+        OpenOptions::from_flags(if self.handles_to_sync.is_none() { flags } else { flags | libc::O_DSYNC })
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {

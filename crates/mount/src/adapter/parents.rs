@@ -88,7 +88,7 @@ impl Adapter {
         let inspect = move || {
             let is_plain = |path| CallerMemory::new(thread).path(path).is_some_and(|it| !has_dot_dot(&it));
             Some(match caller::system_call(thread)? {
-                SystemCall::OnDescriptor | SystemCall::PermissionCheck { path: None, .. } => false,
+                SystemCall::OnDescriptor => false,
                 SystemCall::Rename { paths } => has_link || !paths.into_iter().all(is_plain),
                 _ => true,
             })

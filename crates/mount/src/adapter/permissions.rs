@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Kind, Owners};
+use catena_client::{Attributes, Interrupt, Kind, Owners};
 use rustix::io::{Errno, Result};
 
 use super::attributes::attr_reply;
@@ -59,6 +59,9 @@ impl Adapter {
                 if applied?.is_some() {
                     return Ok(());
                 }
+            }
+            if Interrupt::current().is_raised() {
+                return Err(Errno::INTR);
             }
             std::thread::sleep(ATTEMPT_INTERVAL);
         }

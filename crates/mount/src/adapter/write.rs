@@ -70,7 +70,10 @@ impl Adapter {
             }
         };
         let accepted = || {
-            if bytes.len() >= MIN_EARLY_REPLY_BYTES && self.files.nodes_with_pages(inode).is_empty() {
+            if bytes.len() >= MIN_EARLY_REPLY_BYTES
+                && self.files.nodes_with_pages(inode).is_empty()
+                && !self.is_inherited(node, Handle(request.handle))
+            {
                 answer();
             }
         };
@@ -115,7 +118,7 @@ impl Adapter {
         if options.ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
-        Ok(())
+        self.finish_inherited(node, handle)
     }
 
     /// Runs only if the kind makes a difference, since it may have to inspect the caller, and to ask the kernel for its size.

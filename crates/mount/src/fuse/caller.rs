@@ -205,13 +205,6 @@ pub enum SystemCall {
     OnDescriptor,
     /// `sendfile`, `splice` or `copy_file_range`.
     Splice,
-    /// `access`, `chdir` and their relatives, which send no request after the kernel has checked the mode.
-    PermissionCheck {
-        /// What the last inode of the path must allow: some of `R_OK`, `W_OK` and `X_OK`.
-        needed: u16,
-        /// `None` if the call has no path.
-        path: Option<u64>,
-    },
     /// `fcntl` with `F_SETLKW`.
     AwaitProcessLock,
     Other,
@@ -277,8 +270,6 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
         SystemCall::Read { descriptor: descriptor as u32, offset: has_offset.then_some(offset), buffer }
     };
-    let permission_check =
-        |mode: u64, path| SystemCall::PermissionCheck { needed: (mode & 0o7) as u16, path };
     Some(match (number, &*Vec::from_iter(arguments)) {
         (libc::SYS_read | libc::SYS_pread64, &[descriptor, address, length, offset, ..]) => {
             read(descriptor, Source::Buffer { address, length }, offset)
@@ -317,14 +308,7 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_rename, &[old, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
         (libc::SYS_renameat, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_access, &[path, mode, ..]) => permission_check(mode, Some(path)),
-        (libc::SYS_faccessat | libc::SYS_faccessat2, &[_, path, mode, ..]) => {
-            permission_check(mode, Some(path))
-        }
-        (libc::SYS_chdir | libc::SYS_chroot, &[path, ..]) => permission_check(libc::X_OK as u64, Some(path)),
-        (libc::SYS_fchdir, _) => permission_check(libc::X_OK as u64, None),
-        (libc::SYS_fstat | libc::SYS_fchmod | libc::SYS_fchown, _)
+        (libc::SYS_fchdir | libc::SYS_fstat | libc::SYS_fchmod | libc::SYS_fchown, _)
         | (libc::SYS_fgetxattr | libc::SYS_fsetxattr | libc::SYS_fremovexattr, _)
         | (libc::SYS_utimensat, &[_, 0, ..]) => SystemCall::OnDescriptor,
         (libc::SYS_newfstatat, &[_, _, _, flags, ..]) | (libc::SYS_statx, &[_, _, flags, ..])

@@ -54,6 +54,7 @@ pub fn is_stand_in(node: u64) -> bool {
 pub struct Nodes {
     table: Mutex<Table>,
     records: Records,
+    has_inherited_aliases: bool,
 }
 
 #[derive(Default)]
@@ -80,7 +81,7 @@ struct Node {
     made_at: Option<u64>,
     /// When it was last detached from its dentries.
     detached_at: Option<u64>,
-    /// Kept for directories, FIFOs and sockets.
+    /// Kept for directories.
     renamers: Renamers,
     /// For a directory: the node under which the kernel has it, even if it is detached.
     #[serde(skip)]
@@ -233,7 +234,8 @@ impl Nodes {
                 table.clock.max(known.made_at.max(known.detached_at).max(alias_made_at).unwrap_or(0));
             table.insert(single);
         }
-        Ok(Self { table: Mutex::new(table), records: records.clone() })
+        let has_inherited_aliases = !table.aliases.is_empty();
+        Ok(Self { table: Mutex::new(table), records: records.clone(), has_inherited_aliases })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -268,6 +270,12 @@ impl Nodes {
     /// The oldest first. Pages and attributes are cached for each node, so an invalidation must reach them all.
     pub fn all(&self, inode: InodeId) -> Vec<u64> {
         self.table.lock().nodes(inode).map(|known| known.node).collect()
+    }
+
+    /// The other nodes of a file.
+    pub fn inherited_aliases_of(&self, node: u64) -> Vec<u64> {
+        let all = self.has_inherited_aliases.then(|| self.all(self.inode(node)));
+        all.into_iter().flatten().filter(|&alias| alias != node).collect()
     }
 
     /// Counts a reply that shows `found`, which is no directory, at `dentry`. Returns the node for it.
