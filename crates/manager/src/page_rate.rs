@@ -10,24 +10,39 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
 const BYTES_PER_SECOND: f64 = 400e6;
 const BURST: Duration = Duration::from_millis(10);
-/// Well below the time for which a client awaits a page.
+/// Below half of the time for which a client awaits a page.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+const PAGES_BETWEEN_OTHER_REQUESTS: usize = 32;
 
-#[derive(Default)]
 pub struct PageRate {
     /// When the pages that have been admitted will all have left.
     sent_at: Mutex<Moment>,
+    turns: Semaphore,
+}
+
+impl Default for PageRate {
+    fn default() -> Self {
+        Self { sent_at: Mutex::default(), turns: Semaphore::new(PAGES_BETWEEN_OTHER_REQUESTS) }
+    }
 }
 
 impl PageRate {
-    /// How long a page must wait for its turn, or `None` if it is refused. An empty page never waits.
-    pub fn admit(&self, bytes: usize, now: Moment) -> Option<Duration> {
-        if bytes == 0 {
-            return Some(Duration::ZERO);
-        }
+    /// Waits until a page may be sent. Returns `None` if it is refused.
+    pub async fn turn(&self, bytes: usize) -> Option<()> {
+        sleep(self.admit(bytes, Moment::now())?).await;
+        // The processors may be slower than the link. The pages must then wait here, and not ahead of the check-ins.
+        let _turn = timeout(MAX_WAIT, self.turns.acquire()).await.ok()?;
+        tokio::task::yield_now().await;
+        Some(())
+    }
+
+    /// How long a page must wait for the link, or `None` if that is too long.
+    fn admit(&self, bytes: usize, now: Moment) -> Option<Duration> {
         let mut sent_at = self.sent_at.lock();
         let turn = now.max(*sent_at);
         (turn - now <= MAX_WAIT).then(|| {
@@ -46,7 +61,6 @@ mod tests {
         let (rate, at) = (PageRate::default(), |seconds| Moment(Duration::from_secs(seconds)));
         let waits = Vec::from_iter((0..10_000).filter_map(|_| rate.admit(4_000_000, at(1))));
         assert_eq!((waits.len(), waits[1], waits[500]), (501, Duration::ZERO, MAX_WAIT - BURST));
-        assert_eq!(rate.admit(0, at(1)), Some(Duration::ZERO));
         assert_eq!(rate.admit(4_000_000, at(6)), Some(Duration::ZERO));
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! The copy follows the planner just after each commit. It may be stale without harm, as any client's copy may.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use catena_types::{Chain, ChainId};
@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 
 /// A page has about this many bytes at most.
 const PAGE_BYTES: usize = 256 << 10;
+const CACHED_PAGES: usize = 32;
 const NUMBERED_CHAIN_BYTES: usize = 16;
 const PACKED_CHAIN_BYTES: usize = 64;
 
@@ -31,23 +32,32 @@ struct TableCopy {
     by_revision: BTreeMap<u64, ChainId>,
     /// The page for a client that has every chain: the latest revision, and the advice.
     latest: Table,
+    /// The latest pages, with their requests. Clients that start together all ask for the same ones.
+    pages: Mutex<VecDeque<(PageRequest, Table)>>,
 }
 
+type PageRequest = (u64, Option<KnownMembers>);
+
 impl TableCopy {
-    /// The chains of the page after revision `since`, with their revisions.
-    fn changed(&self, since: u64, known: Option<KnownMembers>) -> impl Iterator<Item = (&u64, &ChainId)> {
-        self.by_revision
-            .range((Bound::Excluded(since), Bound::Unbounded))
-            .take(PAGE_BYTES / chain_bytes(known))
+    fn page(&self, (since, known): PageRequest) -> Table {
+        let chain_bytes = if known.is_some() { NUMBERED_CHAIN_BYTES } else { PACKED_CHAIN_BYTES };
+        let changed =
+            self.by_revision.range((Bound::Excluded(since), Bound::Unbounded)).take(PAGE_BYTES / chain_bytes);
+        let mut revision = self.latest.revision;
+        let ids = changed.inspect(|&(&changed_at, _)| revision = changed_at).map(|(_, &id)| id);
+        let (numbered, chains) = match known {
+            Some(known) => {
+                let (numbered, others) = self.chains.encode(ids, known);
+                (Some(numbered.into()), others)
+            }
+            None => (None, self.packed(ids)),
+        };
+        Table { revision, has_more: revision < self.latest.revision, chains, numbered, ..self.latest.clone() }
     }
 
     fn packed(&self, ids: impl Iterator<Item = ChainId>) -> Vec<PackedChain> {
         ids.filter_map(|id| self.chains.chain(id)).map(|chain| PackedChain::new(&chain)).collect()
     }
-}
-
-fn chain_bytes(known: Option<KnownMembers>) -> usize {
-    if known.is_some() { NUMBERED_CHAIN_BYTES } else { PACKED_CHAIN_BYTES }
 }
 
 impl Published {
@@ -70,27 +80,20 @@ impl Published {
             copy.by_revision.insert(revision, id);
         }
         copy.latest = latest;
-    }
-
-    /// About how many bytes of chains [`Self::page`] would give.
-    pub fn page_bytes(&self, since: u64, known: Option<KnownMembers>) -> usize {
-        self.copy.read().changed(since, known).count() * chain_bytes(known)
+        copy.pages.get_mut().clear();
     }
 
     /// A page of the chains that changed after revision `since`. They are numbered if the caller says what it knows.
     pub fn page(&self, since: u64, known: Option<KnownMembers>) -> Table {
-        let copy = self.copy.read();
-        let mut revision = copy.latest.revision;
-        let ids =
-            copy.changed(since, known).inspect(|&(&changed_at, _)| revision = changed_at).map(|(_, &id)| id);
-        let (numbered, chains) = match known {
-            Some(known) => {
-                let (numbered, others) = copy.chains.encode(ids, known);
-                (Some(numbered.into()), others)
-            }
-            None => (None, copy.packed(ids)),
-        };
-        Table { revision, has_more: revision < copy.latest.revision, chains, numbered, ..copy.latest.clone() }
+        let (copy, request) = (self.copy.read(), (since, known));
+        if let Some((_, page)) = copy.pages.lock().iter().find(|(earlier, _)| *earlier == request) {
+            return page.clone();
+        }
+        let page = copy.page(request);
+        let mut pages = copy.pages.lock();
+        pages.push_front((request, page.clone()));
+        pages.truncate(CACHED_PAGES);
+        page
     }
 
     /// The chains among `ids` that exist. A client's calls are stuck on them.
@@ -141,7 +144,7 @@ mod tests {
             }
             let expected = (0..CHAINS - 1).map(|id| (id, 1)).chain([(0, 2), (CHAINS - 1, 2)]);
             assert!(received.into_iter().eq(expected));
-            assert_eq!(published.page_bytes(since, None), 0);
+            assert_eq!(published.page(since, None).chain_bytes(), 0);
         }
     }
 

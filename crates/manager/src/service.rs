@@ -181,15 +181,14 @@ impl Service {
         }
     }
 
-    /// A page is built only after the wait for the rate limit, so a client that waits long skips the versions
-    /// in between.
     async fn page(&self, since: u64, known: Option<KnownMembers>) -> Option<Response> {
-        let bytes = self.leadership.published()?.page_bytes(since, known);
-        let Some(wait) = self.page_rate.admit(bytes, Moment::now()) else { return Some(Response::NotYet) };
-        if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
+        let page = || Some(self.leadership.published()?.page(since, known));
+        let bytes = page()?.chain_bytes();
+        if bytes > 0 && self.page_rate.turn(bytes).await.is_none() {
+            return Some(Response::NotYet);
         }
-        Some(Response::Table(self.leadership.published()?.page(since, known).into()))
+        // A client that has waited long skips the versions in between.
+        Some(Response::Table(page()?.into()))
     }
 
     /// Repeats an order until the planner says that it has been committed or refused, for up to

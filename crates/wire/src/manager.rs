@@ -288,6 +288,17 @@ pub struct Table {
     pub numbered: Option<Box<NumberedChains>>,
 }
 
+impl Table {
+    /// The encoded length of the page's chains.
+    pub fn chain_bytes(&self) -> usize {
+        self.chains
+            .iter()
+            .map(PackedChain::bytes)
+            .chain(self.numbered.iter().map(|chains| chains.bytes()))
+            .sum()
+    }
+}
+
 /// Room for files, counting one copy: what the chains can take before each has a full drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
