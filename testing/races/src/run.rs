@@ -171,6 +171,7 @@ fn conduct(config: &Config, lab: &Arc<Lab>, binary: &Path) -> Result<()> {
          errors, {undecided} with too many orders to search, {wrong} with a wrong answer"
     );
     ensure!(wrong == 0, "promises were broken");
+    ensure!(undecided <= 5 + rounds / 50, "too many rounds could not be checked; use fewer hosts or faults");
     Ok(())
 }
 

@@ -29,8 +29,8 @@ struct Opened {
 }
 
 impl Opened {
-    /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
-    /// Within a file of fixed size, zeros are an answer and a failure is an error: a program would get `SIGBUS`.
+    /// `None` if there is no mapping. A page that fails, where a program would get `SIGBUS`, is an error within a file of
+    /// fixed size. In any other file it claims that the file ends before the read.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
         let Some(mapping) = &self.mapping else { return Ok(None) };
         let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
@@ -42,8 +42,7 @@ impl Opened {
         };
         let length = bytes.len().min(size.saturating_sub(offset) as usize);
         let is_loaded = mapping.load(offset, &mut bytes[..length]).is_ok();
-        let may_be_past_end = bytes[..length].ends_with(&[0; 8]);
-        Ok((is_loaded && !may_be_past_end).then_some(length))
+        Ok(Some(if is_loaded { length } else { 0 }))
     }
 }
 

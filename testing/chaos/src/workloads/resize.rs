@@ -171,10 +171,12 @@ impl Content {
         }
     }
 
-    fn shows(&self, look: &Call) -> bool {
+    /// A mapping shows zeros past the end of the file.
+    fn shows(&self, look: &Call, is_mapped: bool) -> bool {
         match (&look.request, &look.reply) {
             (&Request::Read { offset, length }, Reply::Runs(runs)) => {
                 self.part(offset, offset + length).0 == *runs
+                    || is_mapped && offset >= self.size() && runs.iter().all(|run| run.stamp == 0)
             }
             (_, Reply::Found { size, .. }) => self.size() == *size,
             _ => false,
@@ -190,6 +192,13 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         let uncertain = changes.iter().any(|change| history.may_be_lost(change));
         let looks = calls.iter().filter(|call| matches!(call.request, Request::Read { .. } | Request::Stat));
         let looks = looks.filter(|look| look.answered() && !(uncertain && history.is_audit(look)));
+        // A page cannot give an error, so on a host that has been lost it fails as it does past the end of the file.
+        let is_mapped = |look: &Call| history.mode(look).is_some_and(|mode| mode.mapped != Mapped::No);
+        let looks = looks.filter(|look| {
+            let has_failed = is_mapped(look) && matches!(&look.reply, Reply::Runs(runs) if runs.is_empty());
+            !has_failed
+                || history.timeline.losses_during(look.host, history.opened(look), look.end).next().is_none()
+        });
         // An owner's own readers see a write that is still being committed, and that the crash may then cut short. So the
         // audit need not agree with what they saw.
         let cut_short = changes.last().copied().filter(|last| last.writes() && !last.answered());
@@ -201,7 +210,7 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         let sequence = Sequence::new(Content::default(), changes, Content::apply);
         let check = |is_meant: &dyn Fn(&Call) -> bool| {
             let looks = looks.clone().filter(|look| is_meant(look)).map(|look| (*look, ())).collect();
-            sequence.check(looks, what, |content, look, ()| content.shows(look))
+            sequence.check(looks, what, |content, look, ()| content.shows(look, is_mapped(look)))
         };
         Vec::from_iter(check(&|look| !history.is_audit(look)).or_else(|| check(&binds_audit)))
     })
@@ -232,6 +241,23 @@ mod tests {
         assert_ne!(reading(&sketch, &[(1, 24), (2, 16)]).verdict(check), "");
         assert_eq!(sizing(&sketch, 40).verdict(check), "");
         assert_ne!(sizing(&sketch, 8).verdict(check), "");
+    }
+
+    #[test]
+    fn a_mapping_may_show_zeros_or_fail_only_past_the_end() {
+        let verdict = |offset, seen: &[(Stamp, u64)]| {
+            let mut sketch = Sketch::default();
+            let file = sketch.open(0, "file");
+            sketch.through(file, write(0, 32, 1), Reply::Done);
+            let mode = Mode { mapped: Mapped::Reopened, ..plain(Access::Read) };
+            let mapping = sketch.call(1, "file", Request::Open(mode), Reply::Done).id;
+            sketch.through(mapping, Request::Read { offset, length: WORD }, Reply::Runs(runs(seen)));
+            sketch.verdict(check)
+        };
+        for seen in [&[(0, WORD)][..], &[]] {
+            assert_eq!(verdict(32, seen), "");
+            assert_ne!(verdict(24, seen), "");
+        }
     }
 
     #[test]

@@ -25,6 +25,8 @@ pub enum Step {
     Grow(usize),
     Zero(Range<usize>),
     Size(usize),
+    /// Changes that were later lost may have made the file seem longer.
+    SizeAtMost(usize),
     /// A mapping does not tell a hole from the end of the file.
     Peek(usize, Cell),
     /// If the read was cut `short`, the file has nothing after these cells.
@@ -37,7 +39,7 @@ pub enum Step {
 
 impl Step {
     /// The size that it saw, if any.
-    fn end_of_file(&self) -> Option<usize> {
+    pub fn end_of_file(&self) -> Option<usize> {
         match self {
             Step::Size(size) => Some(*size),
             Step::See { at, cells, short: true } => Some(at + cells.len()),
@@ -48,12 +50,17 @@ impl Step {
 
     /// The cells that it saw, other than holes, with their positions.
     pub fn written_cells(&self) -> impl Iterator<Item = (usize, Cell)> {
+        self.cells().filter(|&(_, cell)| cell != 0)
+    }
+
+    /// All the cells that it saw, with their positions.
+    pub fn cells(&self) -> impl Iterator<Item = (usize, Cell)> {
         let (at, cells) = match self {
             Step::See { at, cells, .. } => (*at, &cells[..]),
             Step::Peek(at, cell) => (*at, std::slice::from_ref(cell)),
             _ => (0, &[][..]),
         };
-        (at..).zip(cells.iter().copied()).filter(|&(_, cell)| cell != 0)
+        (at..).zip(cells.iter().copied())
     }
 }
 
@@ -73,6 +80,7 @@ impl Model for Contents {
             Step::Grow(new) => file.resize(new.max(size), 0),
             Step::Zero(range) => file[range.start.min(size)..range.end.min(size)].fill(0),
             Step::Size(seen) => return seen == size,
+            Step::SizeAtMost(seen) => return size <= seen,
             Step::Peek(at, cell) => return file.get(at).copied().unwrap_or(0) == cell,
             Step::See { at, cells, short: true } => return file[at.min(size)..] == cells,
             Step::See { at, cells, short: false } => return file[at.min(size)..].starts_with(&cells),
@@ -81,7 +89,7 @@ impl Model for Contents {
     }
 
     fn only_looks(step: &Step) -> bool {
-        matches!(step, Step::Size(_) | Step::Peek(..) | Step::See { .. })
+        matches!(step, Step::Size(_) | Step::SizeAtMost(_) | Step::Peek(..) | Step::See { .. })
     }
 
     /// No cell is written twice, or moves. So one that is yet to be seen must be where it will be seen, and stay there.

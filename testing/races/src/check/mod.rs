@@ -294,7 +294,7 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         }
         _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),
     };
-    // Until changes were lost, their own host could see them. So only the other writes that it saw are checked.
+    // Until changes were lost, their own host could see them. So only what none of them explains is checked.
     let certain_steps = |call: &Call| {
         let overlaps = |doubt: &Range<Duration>| doubt.start <= call.time.end && call.time.start <= doubt.end;
         if !call.is_frail || !doubts.iter().any(|(_, doubt)| overlaps(doubt)) {
@@ -302,9 +302,16 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
         }
         let (looks, mut kept): (Vec<_>, Vec<_>) =
             steps(call).into_iter().partition(contents::Contents::only_looks);
-        let seen =
-            looks.iter().flat_map(contents::Step::written_cells).filter(|&(_, cell)| !is_in_doubt(cell));
+        let doubtful = || doubts.iter().map(|(change, _)| &change.request);
+        let may_be_cut = doubtful().any(|request| matches!(request, Request::Truncate(_)));
+        let may_be_punched =
+            |at| doubtful().any(|request| matches!(request, Request::Punch(hole) if hole.contains(&at)));
+        let is_explained =
+            |at, cell| if cell == 0 { may_be_cut || may_be_punched(at) } else { is_in_doubt(cell) };
+        let seen = looks.iter().flat_map(contents::Step::cells).filter(|&(at, cell)| !is_explained(at, cell));
         kept.extend(seen.map(|(at, cell)| contents::Step::Peek(at, cell)));
+        let sizes = looks.iter().filter_map(contents::Step::end_of_file).filter(|_| !may_be_cut);
+        kept.extend(sizes.map(contents::Step::SizeAtMost));
         kept
     };
     let mut events = events(calls, certain_steps);

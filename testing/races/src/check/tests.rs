@@ -140,11 +140,10 @@ fn a_host_whose_write_is_in_doubt_must_not_read_replaced_or_torn_cells() {
     assert!(!is_explained(SMALL, &read_in_doubt(&[2, GARBAGE])));
 }
 
-// Known issue: checks-excused-wrong-answers
 #[test]
-#[should_panic(expected = "a false hole was excused")]
 fn a_host_whose_write_is_in_doubt_must_not_read_false_holes() {
     assert!(!is_explained(SMALL, &read_in_doubt(&[0, 3])), "a false hole was excused");
+    assert!(!is_explained(SMALL, &read_in_doubt(&[])), "a false end of file was excused");
 }
 
 #[test]
