@@ -26,6 +26,11 @@ const MIN_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the interval wherever every user must have had time to check in.
 const SLACK: Duration = Duration::from_millis(250);
+/// When a crowd starts together, the leader has far more to do for each newcomer than a standby has, and answers it later.
+/// So a newcomer counts as stranded only after a time that grows with the crowd.
+const MIN_CROWD: usize = 64;
+const ARRIVAL_TIME_PER_USER: Duration = Duration::from_millis(5);
+const MAX_ARRIVAL_TIME: Duration = Duration::from_secs(20);
 const MAX_USERS: usize = 100_000;
 const MAX_CANDIDATES_LISTED: usize = 1024;
 
@@ -58,6 +63,7 @@ pub struct CheckIns {
 struct User {
     kind: UserKind,
     check_in: CheckIn,
+    arrived_at: Moment,
     heard_at: Moment,
 }
 
@@ -90,7 +96,8 @@ impl CheckIns {
         }
         let has_room = self.users.len() < MAX_USERS || self.users.contains_key(&from);
         if has_room && check_in.reaches.len() <= MAX_CANDIDATES_LISTED {
-            self.users.insert(from, User { kind, check_in, heard_at: now });
+            let arrived_at = self.users.get(&from).map_or(now, |user| user.arrived_at);
+            self.users.insert(from, User { kind, check_in, arrived_at, heard_at: now });
         }
         CheckInAck { candidate: self.candidate, interval: self.interval() }
     }
@@ -100,8 +107,12 @@ impl CheckIns {
     /// A user whose own link loses packets misses now one candidate and now another. So one user is believed only if
     /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case.
     pub fn bid(&self, leader: CandidateId, now: Moment) -> Option<u32> {
+        let crowd = self.users.len().saturating_sub(MIN_CROWD) as u32;
+        let arrival_time = MAX_ARRIVAL_TIME.min(ARRIVAL_TIME_PER_USER * crowd);
         let is_stranded = |user: &&User| {
-            matches!(user.check_in.link, LinkQuality::Lossy | LinkQuality::Clean) && !user.reaches(leader)
+            matches!(user.check_in.link, LinkQuality::Lossy | LinkQuality::Clean)
+                && !user.reaches(leader)
+                && now - user.arrived_at >= arrival_time
         };
         let stranded = || self.users(now).filter(is_stranded);
         let is_believed =
@@ -289,6 +300,19 @@ mod tests {
             check_ins(STANDBY, &[reaches], UserKind::Server, LinkQuality::Clean, 0).bid(LEADER, at(ms))
         };
         assert_eq!([bid(&[STANDBY], 0), bid(&[STANDBY], 1000), bid(&[], 0)], [Some(1), None, None]);
+    }
+
+    #[test]
+    fn a_crowd_that_has_just_arrived_is_stranded_only_if_that_lasts() {
+        let mut check_ins = CheckIns::new(STANDBY);
+        let first_bid = (0..60).find(|second| {
+            for port in 0..3000 {
+                let check_in = CheckIn { reaches: vec![STANDBY], link: LinkQuality::Clean };
+                check_ins.hear(([10, 0, 0, 1], port).into(), UserKind::Client, check_in, at(second * 1000));
+            }
+            check_ins.bid(LEADER, at(second * 1000)).is_some()
+        });
+        assert_eq!(first_bid, Some(15));
     }
 
     #[test]

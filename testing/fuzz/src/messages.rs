@@ -17,10 +17,12 @@ pub fn run(input: &[u8]) {
         0 => decode::<meta::Request>(bytes, drop),
         1 => decode::<meta::Response>(bytes, drop),
         2 => decode::<manager::Request>(bytes, drop),
-        3 => decode(bytes, |response| {
-            if let manager::Response::Chains(chains) = response {
-                chains.iter().for_each(|chain| drop((chain.peek(), chain.unpack())));
-            }
+        3 => decode(bytes, |response| match response {
+            manager::Response::Chains(chains) => chains.iter().for_each(|chain| drop(chain.unpack())),
+            manager::Response::Table(page) => drop(
+                page.numbered.map(|chains| catena_wire::chain_table::ChainTable::default().decode(&chains)),
+            ),
+            _ => {}
         }),
         4 => decode::<storage::Request>(bytes, drop),
         5 => decode::<storage::Response>(bytes, drop),
