@@ -56,6 +56,11 @@ pub struct Service {
 impl Handler<Manager> for Service {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         self.expiries.record(peer, Moment::now());
+        let _turn = match (&request, peer.role) {
+            (Request::CheckIn(_) | Request::Table { .. } | Request::Chains(_) | Request::Metas, _) => None,
+            (_, Role::Client) => Some(self.planner.turn_of(peer.address).await),
+            _ => None,
+        };
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.record(&heartbeat, Moment::now());

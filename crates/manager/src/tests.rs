@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
@@ -163,21 +164,20 @@ async fn a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hos
         Ok(())
     }));
     let service = told.await.unwrap();
+    let is_answered = |call: &mut Pin<Box<dyn Future<Output = Response>>>| {
+        call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    };
+    // On the thread that holds the planner's lock, so a request that made its thread wait for the lock would hang.
     let report_from = |number: u8, port: u16| {
         let host = Peer { address: ([10, 0, 0, number], port).into(), ..host };
-        let call = service.clone().call(host, Request::UnreachableStorage(Vec::new()));
-        std::thread::spawn(|| std::pin::pin!(call).poll(&mut Context::from_waker(Waker::noop())).is_ready())
+        let mut call = Box::pin(service.clone().call(host, Request::UnreachableStorage(Vec::new()))) as _;
+        assert!(!is_answered(&mut call));
+        call
     };
     let report = |number| report_from(number, 7000);
     let report_while_planning = || {
-        let (others, flood) = ([1, 2, 3, 4, 5, 6, 7, 8].map(report), [9; 8].map(report));
-        let behind_a_gateway = [7000, 7002, 7004, 7006].map(|port| report_from(10, port));
-        let deadline = Instant::now() + TIMEOUT;
-        while flood.iter().filter(|it| it.is_finished()).count() < 7 && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        std::thread::sleep(Duration::from_millis(100));
-        (others, flood, behind_a_gateway)
+        let (flood, others) = ([9; 8].map(report), [1, 2, 3, 4, 5, 6, 7, 8].map(report));
+        (others, flood, [7000, 7002, 7004, 7006].map(|port| report_from(10, port)))
     };
     let (others, flood, behind_a_gateway) = loop {
         match service.leadership.while_leading(|_, _| report_while_planning()) {
@@ -185,10 +185,8 @@ async fn a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hos
             None => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     };
-    assert_eq!(others.map(|report| report.join().unwrap()), [true; 8]);
-    assert_eq!(behind_a_gateway.map(|report| report.join().unwrap()), [true; 4]);
-    assert_eq!(
-        flood.map(|report| report.join().unwrap()).iter().filter(|&&is_answered| is_answered).count(),
-        1
-    );
+    service.clone().call(host, Request::Era).await;
+    assert_eq!(others.map(|mut call| is_answered(&mut call)), [true; 8]);
+    assert_eq!(behind_a_gateway.map(|mut call| is_answered(&mut call)), [true; 4]);
+    assert_eq!(flood.into_iter().rev().map(|mut call| usize::from(is_answered(&mut call))).sum::<usize>(), 1);
 }
