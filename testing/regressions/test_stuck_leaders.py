@@ -30,10 +30,11 @@ class SlowLink:
         self.seconds = 0
 
     def to(self, url):
-        host, port = url.removeprefix("http://").split(":")
-        listener = socket.create_server(("127.0.0.1", 0))
+        host, port = url.removeprefix("https://").split(":")
+        # The member's certificate names its address.
+        listener = socket.create_server((host, 0))
         in_background(self.accept, listener, (host, int(port)))
-        return f"http://127.0.0.1:{listener.getsockname()[1]}"
+        return f"https://{host}:{listener.getsockname()[1]}"
 
     def accept(self, listener, address):
         while True:
@@ -78,7 +79,8 @@ def expect_service(lab, otherwise):
 def test_a_standby_takes_over_from_a_leader_whose_link_to_etcd_is_slow(lab, kind):
     lab.up("--etcd", mounts=1)
     link = SlowLink()
-    store = ",".join(map(link.to, lab.flag(f"{kind}-0", "--store").split(",")))
+    urls, tls = lab.flag(f"{kind}-0", "--store").split("?")
+    store = ",".join(map(link.to, urls.split(","))) + f"?{tls}"
     command = with_flag(lab.command_line(f"{kind}-0"), "--store", store)
     lab.kill(f"{kind}-0", f"{kind}-1")
     leader = lab.spawn(*command)

@@ -169,7 +169,7 @@ impl Directory {
             let _ = log.read_to_end(&mut bytes);
         }
         let text = String::from_utf8_lossy(&bytes);
-        let lines: Vec<_> = text.lines().collect();
+        let lines: Vec<_> = crate::etcd::without_usage(&text).lines().collect();
         lines[lines.len().saturating_sub(10)..].join("\n")
     }
 

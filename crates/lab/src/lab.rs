@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use crate::directory::{self, Directory};
 use crate::process::{Process, await_exit, find_program};
-use crate::{Goal, Kind, Node, Options, Plan, etcd, fuse, launch};
+use crate::{Goal, Kind, Node, Options, Plan, fuse, launch};
 
 /// How long a node that was asked to stop may take before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,6 +41,7 @@ impl Lab {
             Authority::create_cluster(&directory.credentials())?;
         }
         let lab = Self::new(directory, binary, plan.clone());
+        lab.issue_etcd_certificates()?;
         let mounts = earlier.map_or(0, |earlier| earlier.mounts);
         lab.stop(&(plan.mounts..mounts).map(|index| Kind::Mount.node(index)).collect::<Vec<_>>())?;
         lab.directory.save_plan(&plan)?;
@@ -109,6 +110,7 @@ impl Lab {
         self.end_faults()?;
         self.start_etcd(&plan.nodes(Kind::Etcd))?;
         self.await_etcd()?;
+        self.enable_etcd_access_control()?;
         let servers = [Kind::Manager, Kind::Storage, Kind::Meta].map(|kind| plan.nodes(kind)).concat();
         self.start_all(&servers)?;
         self.await_service()?;
@@ -194,7 +196,7 @@ impl Lab {
             members.iter().partition(|&&member| is_founded(member) && !has_data(&member));
         self.start_all(&intact)?;
         for member in wiped.into_iter().filter(|member| self.process_id(*member).is_none()) {
-            etcd::readmit(&plan, member)?;
+            self.readmit_to_etcd(member)?;
             self.launch(member, &["--initial-cluster-state=existing"])?;
             self.await_started(&[member])?;
         }

@@ -116,7 +116,7 @@ fn managers(plan: &Plan) -> String {
 fn add_store(command: &mut Command, lab: &Lab, plan: &Plan, node: Node, volume: u16) {
     command.arg("--store");
     if plan.etcd {
-        command.arg(plan.etcd_endpoints(volume));
+        command.arg(lab.etcd_location(volume).to_string());
     } else {
         command.arg(lab.directory.data(node));
     }
@@ -135,8 +135,16 @@ fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
         format!("--initial-advertise-peer-urls={peers}"),
         format!("--initial-cluster={members}"),
     ]);
+    if let Some(directory) = lab.etcd_certificate(&node.to_string()) {
+        command.args(["--client-cert-auth=true", "--enable-grpc-gateway=false"]);
+        for (flag, file) in
+            [("--trusted-ca-file", "ca.pem"), ("--cert-file", "cert.pem"), ("--key-file", "key.pem")]
+        {
+            command.arg(flag).arg(directory.join(file));
+        }
+    }
     // etcd takes settings from ETCD_* variables too, and 3.4 wants to be told that ARM is all right.
-    command.env_clear();
+    command.env_clear().envs([catena_store::ETCD_VARIABLE]);
     if cfg!(target_arch = "aarch64") {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }

@@ -98,6 +98,9 @@ pub struct Plan {
     pub rack: Option<u16>,
     pub mounts: u16,
     pub etcd: bool,
+    /// Whether etcd wants certificates and checks permissions. It does not in a lab that an earlier release created.
+    #[serde(default)]
+    pub etcd_access_control: bool,
     /// How many volumes there are besides the first.
     #[serde(default)]
     pub further_volumes: u16,
@@ -127,6 +130,7 @@ impl Plan {
             rack: options.rack,
             mounts: if options.chains_only { 0 } else { 2 },
             etcd: options.etcd,
+            etcd_access_control: options.etcd,
             further_volumes: 0,
             chains_only: options.chains_only,
             drive_mibps: None,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use catena_wire::manager::{Request, Response, ServerStatus, Status};
 use catena_wire::{LeaderClient, Role};
 
-use crate::{Kind, Lab, Node, etcd, fuse, poll, sockets};
+use crate::{Kind, Lab, Node, fuse, poll, sockets};
 
 /// Generous, since hundreds of nodes may be starting on two cores.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
@@ -45,7 +45,7 @@ impl Lab {
     pub fn leader(&self, kind: Kind) -> Result<Node> {
         let plan = self.plan();
         let ask = || match kind {
-            Kind::Etcd => etcd::leader(&plan),
+            Kind::Etcd => self.etcd_leader(),
             Kind::Manager => plan.node_at(self.status().ok()?.leader.parse().ok()?),
             Kind::Meta => plan.node_at(
                 self.status()
@@ -102,7 +102,7 @@ impl Lab {
     pub fn await_etcd(&self) -> Result<()> {
         let plan = self.plan();
         self.await_each(&plan.nodes(Kind::Etcd), "join a quorum", |late| {
-            late.retain(|member| !etcd::is_healthy(&plan, *member));
+            late.retain(|member| !self.is_etcd_healthy(*member));
             Ok(())
         })
     }

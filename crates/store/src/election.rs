@@ -80,6 +80,11 @@ impl LeaderLease {
         now < self.valid_until
     }
 
+    /// Whether a standby may have watched the last renewal for long enough to take over.
+    pub fn has_lapsed(self, now: Moment) -> bool {
+        self.valid_until > Moment::ZERO && now >= self.valid_until + SILENCE.saturating_sub(VALIDITY)
+    }
+
     /// The moment from which a lease that is granted `now` must be timed. It is seldom over an interval ago.
     pub fn anchor(self, now: Moment) -> Moment {
         if Bug::LeaseOutrunsRenewals.is_on() {

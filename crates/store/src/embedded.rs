@@ -182,14 +182,14 @@ impl Role {
     }
 
     fn run_here<T>(&self, work: impl FnOnce(&Self, &mut Files) -> anyhow::Result<T>) -> Option<T> {
-        let log_error = |error: &anyhow::Error| {
-            let path = self.directory.path.display();
-            tracing::error!(
-                "the store in {path} failed; check its disk for free space and errors: {error:#}"
-            );
+        let outcome = self.directory.with_files(|files| work(self, files));
+        let path = self.directory.path.display();
+        let failure = format_args!("the store in {path} failed; check its disk for free space and errors");
+        let outcome = catena_wire::conditions::watch("store_fails", failure, outcome);
+        if outcome.is_none() {
             std::thread::sleep(PAUSE_AFTER_FAILURE);
-        };
-        self.directory.with_files(|files| work(self, files)).inspect_err(log_error).ok()
+        }
+        outcome
     }
 }
 

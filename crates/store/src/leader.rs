@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use catena_types::Moment;
 use tokio::runtime::Handle;
@@ -60,6 +60,7 @@ pub struct Leader {
     committer: Arc<Mutex<Committer>>,
     pub(crate) outbid: Arc<AtomicBool>,
     pub(crate) saw_predecessor: bool,
+    pub(crate) lapses: Arc<AtomicU64>,
     pub(crate) progress: Arc<Progress>,
 }
 
@@ -78,6 +79,7 @@ impl Leader {
             committer: Arc::new(Mutex::new(committer)),
             outbid: Arc::default(),
             saw_predecessor: false,
+            lapses: Arc::default(),
             progress: Arc::default(),
         }
     }
@@ -111,6 +113,12 @@ impl Leader {
     /// If not, the store may have been restarted or replaced since that leader last used it.
     pub fn saw_predecessor(&self) -> bool {
         self.saw_predecessor
+    }
+
+    /// How often the term has gone unrenewed for so long that a standby could have taken over, while etcd may have
+    /// restarted. An old copy would not show that successor. Ask this after [`Self::is_valid`].
+    pub fn lapses(&self) -> u64 {
+        self.lapses.load(Ordering::Relaxed)
     }
 
     /// Whether this leader is about to [hand over](crate::handover) to a standby that more users reach. Meanwhile a
@@ -217,9 +225,12 @@ pub async fn resign_on_sigterm(
         leader = async { sigterm.recv().await; current() } => leader,
     };
     tracing::info!(leads = leader.is_some(), "stopping on SIGTERM");
-    if let Some(leader) = leader {
-        // After this long a standby takes over anyway.
-        let _ = tokio::time::timeout(SILENCE, leader.resign()).await;
+    if let Some(leader) = leader
+        && tokio::time::timeout(SILENCE, leader.resign()).await.is_err()
+    {
+        tracing::warn!(
+            "the store has not confirmed the resignation, so a standby takes over only once the term runs out"
+        );
     }
     Ok(())
 }

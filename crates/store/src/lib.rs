@@ -43,7 +43,9 @@ use std::time::Duration;
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use catena_types::Moment;
 use catena_wire::{CandidateId, CheckIn, CheckInAck, Peer};
-pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
+pub use etcd::{
+    ETCD_ALARM, ETCD_CONDITIONS, ETCD_FLAGS, ETCD_QUOTA_BYTES, ETCD_USERS, ETCD_VARIABLE, EtcdAdmin,
+};
 pub use leader::{Deposed, Leader, resign_on_sigterm};
 pub use location::Location;
 
@@ -92,7 +94,8 @@ pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
 
 impl Role {
     /// Call this before the first campaign. After all of etcd has restarted, it waits until every member has returned,
-    /// and fails if one has writes that the others have lost. Once it has succeeded, it returns at once.
+    /// and fails if one has writes that the others have lost. Once it has succeeded, it returns at once. It also starts
+    /// to watch etcd's alarms.
     pub async fn check_members(&self) -> anyhow::Result<()> {
         match &self.0 {
             Backend::Etcd(role) => role.check_members().await,

@@ -27,7 +27,7 @@ impl Location {
         Some(tls.as_ref()?.join(etcd::CERTIFICATE_FILE))
     }
 
-    /// Reads from each member of etcd by itself. Gives its address, or what is wrong and what to do.
+    /// Tries each member of etcd by itself. Gives its address, or each thing that is wrong and what to do.
     pub async fn try_members(&self) -> Vec<Result<String, String>> {
         let Self::Etcd { endpoints, tls } = self else { return Vec::new() };
         match etcd::Cluster::new(endpoints, tls.as_deref(), None) {

@@ -52,7 +52,7 @@ impl<'a> EarlierFiles<'a> {
         self.run("restarted", new, &[COMPARE, r#""$catena" fsck --data "$lab""#])?;
         let metas = self.lab.plan().nodes(Kind::Meta);
         metas.iter().try_for_each(|&meta| self.lab.kill(meta))?;
-        let store = self.lab.plan().etcd_endpoints(0);
+        let store = self.lab.etcd_location(0).to_string();
         let restore = format!(r#""$catena" restore volume "$lab" --from backup --store {store} --replace"#);
         self.run("restoring", new, &[&restore, "rm -r live; mv backed-up live"])?;
         metas.iter().try_for_each(|&meta| self.lab.start(meta))?;

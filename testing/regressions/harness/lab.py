@@ -160,7 +160,7 @@ class Lab:
 
     def flag(self, node, name):
         """The value of a flag of a running node, as in `flag("meta-0", "--store")`."""
-        words = [part for word in self.command_line(node) for part in word.split("=", 1)]
+        words = [part for word in self.command_line(node) for part in word.split("=", word.startswith("--"))]
         return words[words.index(name) + 1]
 
     def log(self, node):

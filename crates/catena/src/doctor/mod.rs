@@ -1,6 +1,7 @@
 //! `catena doctor`: whether this host is fit for what its configuration asks of it, and what is wrong with its cluster.
 //! It changes nothing.
 
+mod etcd;
 mod host;
 mod reach;
 
@@ -56,6 +57,8 @@ pub fn run(options: &Options, settings: &Settings) -> Result<()> {
         Some(directory) => {
             let lab = Lab::open(directory, &std::env::current_exe()?)?;
             lab.check_managed()?;
+            let with_etcd = (0..lab.plan().volumes()).filter(|_| lab.plan().etcd);
+            with_etcd.for_each(|volume| findings.store(&lab.etcd_location(volume)));
             (Role::ALL.map(|role| (lab.credentials(role), role)).into(), lab.plan().managers())
         }
         None => (findings.configured_credentials(settings), options.managers.clone()),

@@ -4,10 +4,10 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use catena_store::Location;
+use catena_store::ETCD_CONDITIONS;
 use catena_wire::manager::{self, Manager, Response, Status};
 use catena_wire::meta::{self, Meta};
-use catena_wire::{Caller, Endpoint, Error, Expiry, LanePool, runtime};
+use catena_wire::{Caller, Endpoint, Error, LanePool};
 
 use super::Findings;
 use crate::terminal::plural;
@@ -16,26 +16,6 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 const AT_ONCE: usize = 64;
 
 impl Findings {
-    pub(super) fn store(&mut self, location: &Location) {
-        if let Some(certificate) = location.certificate() {
-            match Expiry::in_file(&certificate) {
-                Ok(expiry) => self.expiry(certificate.display(), expiry),
-                Err(error) => return self.problem("etcd", error),
-            }
-        } else if matches!(location, Location::Etcd { .. }) {
-            self.warning(
-                "etcd",
-                "without TLS, whoever reaches etcd can destroy the cluster; see docs/install.md",
-            );
-        }
-        for outcome in runtime().block_on(location.try_members()) {
-            match outcome {
-                Ok(url) => self.ok("etcd", format!("{url} answers")),
-                Err(trouble) => self.problem("etcd", trouble),
-            }
-        }
-    }
-
     pub(super) fn cluster(&mut self, endpoint: &Endpoint, managers: &[SocketAddr]) {
         let ask = |address| {
             Caller::<Manager>::new(endpoint, address).call_blocking(&manager::Request::Status, TIMEOUT)
@@ -53,10 +33,16 @@ impl Findings {
             None if endpoint.credentials.claims().scope.is_limited() => {
                 self.ok("cluster", "limited credentials may not ask how it is, so no other node was tried")
             }
-            None => self.problem(
-                "cluster",
-                "no manager leads; run `catena doctor` on one, to see if it reaches etcd",
-            ),
+            None => {
+                let reason = answers
+                    .iter()
+                    .find_map(|it| if let Response::Refused(reason) = it { Some(&**reason) } else { None });
+                self.problem(
+                    "cluster",
+                    reason
+                        .unwrap_or("no manager leads; run `catena doctor` on one, to see if it reaches etcd"),
+                )
+            }
         }
     }
 
@@ -78,6 +64,8 @@ impl Findings {
         for condition in conditions {
             if condition.health.affects_applications() {
                 self.problem("cluster", crate::status::verdict(&condition));
+            } else if condition.name.starts_with(ETCD_CONDITIONS) {
+                self.problem("etcd", condition.text);
             } else {
                 self.warning("cluster", condition.text);
             }

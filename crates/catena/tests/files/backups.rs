@@ -27,7 +27,7 @@ impl Cluster {
     fn restore_part(&self, arguments: &[&str]) -> Output {
         let mut catena = Command::new(env!("CARGO_BIN_EXE_catena"));
         catena.arg("restore").args(arguments).args(["--from", &self.backup()]);
-        catena.args(["--store", &self.plan().etcd_endpoints(0)]).output().unwrap()
+        catena.args(["--store", &self.etcd_location(0).to_string()]).output().unwrap()
     }
 
     fn restore_table(&self) -> Output {

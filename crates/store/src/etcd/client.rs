@@ -23,8 +23,8 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::ETCD_FLAGS;
 use super::messages::{RANGE, Range, RangeAnswer};
+use super::{ETCD_FLAGS, upkeep};
 
 /// A connection that has had a request unanswered for this long is not used again: after a partition, TCP may back off
 /// for minutes, while a new connection works at once.
@@ -38,6 +38,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const TRIAL_TIMEOUT: Duration = Duration::from_millis(125);
 
 pub const CERTIFICATE_FILE: &str = "cert.pem";
+/// Current versions of etcd let no other role compact, or ask for the size.
+pub const GRANT_ROOT: &str =
+    "give the user that our certificate names the role root: `etcdctl user grant-role catena root`";
+pub const RECOVER_SPACE: &str = "see 'When etcd is full' in operations.md";
 
 /// The addresses of an etcd cluster's members, and the credentials for them.
 pub struct Cluster {
@@ -46,6 +50,7 @@ pub struct Cluster {
     /// The member that last answered, for any [`Client`].
     preferred: AtomicUsize,
     last_warning: Mutex<Option<Instant>>,
+    refused_space_at: Mutex<Option<Instant>>,
 }
 
 struct Member {
@@ -58,7 +63,9 @@ impl Cluster {
     pub fn new(urls: &[String], tls: Option<&Path>, source_ip: Option<IpAddr>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "name at least one member of the etcd cluster");
         let member = |url: &String| {
-            let endpoint = Endpoint::from_shared(url.clone())?.local_address(source_ip);
+            let endpoint = Endpoint::from_shared(url.clone())?;
+            let source_ip = source_ip.filter(|&ip| can_reach(ip, endpoint.uri().host().unwrap_or_default()));
+            let endpoint = endpoint.local_address(source_ip);
             let endpoint = secure(endpoint.connect_timeout(Duration::from_secs(1)), tls)?;
             anyhow::Ok(Member { url: url.clone(), endpoint: endpoint.into() })
         };
@@ -68,6 +75,7 @@ impl Cluster {
             tls: tls.map(Into::into),
             preferred: AtomicUsize::new(0),
             last_warning: Mutex::default(),
+            refused_space_at: Mutex::default(),
         })
     }
 
@@ -75,17 +83,18 @@ impl Cluster {
         let (client, mut outcomes) = (Client::new(&self.into()), Vec::new());
         for (index, member) in client.cluster.members.iter().enumerate() {
             let attempt = client.clone().attempt(index, RANGE, Range::of(b"catena/"), TRIAL_TIMEOUT);
-            outcomes.push(
-                attempt
-                    .await
-                    .map(|_: RangeAnswer| member.url.clone())
-                    .map_err(|status| member.explain(&status)),
-            );
+            let troubles = match attempt.await {
+                Ok(RangeAnswer { .. }) => upkeep::inspect(&client, index).await,
+                Err(status) => vec![member.explain(&status)],
+            };
+            outcomes.extend(troubles.is_empty().then(|| Ok(member.url.clone())));
+            outcomes.extend(troubles.into_iter().map(Err));
         }
         outcomes
     }
 
-    /// Reads the certificate again, in case it was renewed. If its files cannot be read, the previous one is used.
+    /// Reads the certificate again, in case it was renewed. If its files cannot be read, the previous one is used, and
+    /// [`upkeep::watch`] says so.
     fn connect(&self, member: usize) -> Channel {
         let endpoint = &self.members[member].endpoint;
         let old = endpoint.lock().clone();
@@ -96,6 +105,9 @@ impl Cluster {
     }
 
     fn log_error(&self, member: usize, status: &Status) {
+        if is_lack_of_space(status) {
+            *self.refused_space_at.lock() = Some(Instant::now());
+        }
         let mut last = self.last_warning.lock();
         if last.is_some_and(|last| last.elapsed() < WARNING_INTERVAL) {
             return;
@@ -111,8 +123,10 @@ impl Member {
         let causes = std::iter::successors(status.source(), |&cause| cause.source());
         let (url, cause) = (&self.url, causes.last().map_or(status.message().into(), ToString::to_string));
         let advice = match status.code() {
-            _ if cause.contains("permission denied") || cause.contains("user name") => {
-                "give the user that our certificate names a role that may read and write the prefix catena/".into()
+            _ if is_denial(status) => GRANT_ROOT.into(),
+            _ if is_lack_of_space(status) => RECOVER_SPACE.into(),
+            _ if cause.contains("unreachable") => {
+                "check the route to it from the IP of --listen, or give another with --source-ip".into()
             }
             _ if cause.to_lowercase().contains("certificate") => {
                 "check that its certificate and ours are from one authority and in date, and that its own names that address".into()
@@ -124,6 +138,20 @@ impl Member {
         };
         format!("cannot use etcd at {url} ({cause}); {advice}")
     }
+}
+
+/// Whether etcd's access control has refused the request.
+pub fn is_denial(status: &Status) -> bool {
+    ["permission denied", "user name"].iter().any(|words| status.message().contains(words))
+}
+
+fn is_lack_of_space(status: &Status) -> bool {
+    status.message().contains("database space exceeded")
+}
+
+/// An address of one IP version cannot reach one of the other, so the kernel must then choose.
+fn can_reach(source_ip: IpAddr, host: &str) -> bool {
+    host.trim_matches(['[', ']']).parse().map_or(true, |ip: IpAddr| ip.is_ipv4() == source_ip.is_ipv4())
 }
 
 fn secure(endpoint: Endpoint, tls: Option<&Path>) -> anyhow::Result<Endpoint> {
@@ -173,6 +201,16 @@ impl Client {
         self.cluster.preferred.load(Ordering::Relaxed)
     }
 
+    pub fn was_refused_space_within(&self, span: Duration) -> bool {
+        self.cluster.refused_space_at.lock().is_some_and(|at| at.elapsed() < span)
+    }
+
+    /// Fails if a new connection could not use the certificate's files as they are now.
+    pub fn check_certificate(&self) -> anyhow::Result<()> {
+        let endpoint = self.cluster.members[0].endpoint.lock().clone();
+        secure(endpoint, self.cluster.tls.as_deref()).map(drop)
+    }
+
     /// Asks until a member answers, moving on to the next one after each `time_limit` without an answer.
     pub async fn call<Query, Answer>(
         &self,
@@ -211,13 +249,7 @@ impl Client {
         Answer: Message + Default + 'static,
     {
         let member = member % self.connections.len();
-        let mut client = Grpc::new(self.channel(member)).max_decoding_message_size(usize::MAX);
-        let exchange = async {
-            client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-            client.unary(Request::new(query), PathAndQuery::from_static(method), ProstCodec::default()).await
-        };
-        let outcome = timeout(time_limit * ATTEMPTS_IN_FLIGHT, exchange).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(Status::deadline_exceeded("timed out")));
+        let outcome = self.exchange(member, method, query, time_limit * ATTEMPTS_IN_FLIGHT).await;
         match &outcome {
             Ok(_) => {
                 self.connections[member].lock().unanswered_since = None;
@@ -226,7 +258,26 @@ impl Client {
             Err(status) if status.code() == Code::OutOfRange => {}
             Err(status) => self.cluster.log_error(member, status),
         }
-        outcome.map(tonic::Response::into_inner)
+        outcome
+    }
+
+    /// One request and its answer, with nothing logged.
+    pub async fn exchange<Answer: Message + Default + 'static>(
+        &self,
+        member: usize,
+        method: &'static str,
+        query: impl Message + 'static,
+        time_limit: Duration,
+    ) -> Result<Answer, Status> {
+        let mut client = Grpc::new(self.channel(member)).max_decoding_message_size(usize::MAX);
+        let exchange = async {
+            client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+            client.unary(Request::new(query), PathAndQuery::from_static(method), ProstCodec::default()).await
+        };
+        let outcome = timeout(time_limit, exchange).await;
+        outcome
+            .unwrap_or_else(|_| Err(Status::deadline_exceeded("timed out")))
+            .map(tonic::Response::into_inner)
     }
 
     fn channel(&self, member: usize) -> Channel {

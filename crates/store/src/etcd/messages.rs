@@ -6,6 +6,14 @@ pub const TRANSACTION: &str = "/etcdserverpb.KV/Txn";
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
+pub const MEMBER_ADD: &str = "/etcdserverpb.Cluster/MemberAdd";
+pub const MEMBER_REMOVE: &str = "/etcdserverpb.Cluster/MemberRemove";
+pub const USER_ADD: &str = "/etcdserverpb.Auth/UserAdd";
+pub const ROLE_ADD: &str = "/etcdserverpb.Auth/RoleAdd";
+pub const GRANT_ROLE: &str = "/etcdserverpb.Auth/UserGrantRole";
+pub const AUTH_ENABLE: &str = "/etcdserverpb.Auth/AuthEnable";
+/// An empty request lists the alarms.
+pub const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 #[derive(Clone, Message)]
@@ -197,7 +205,61 @@ pub struct Compact {
 }
 
 #[derive(Clone, Message)]
+pub struct AlarmList {
+    #[prost(message, repeated, tag = 2)]
+    pub alarms: Vec<Alarm>,
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(int32, tag = 2)]
+    pub kind: i32,
+}
+
+/// An [`Alarm::kind`].
+pub const NO_SPACE: i32 = 1;
+
+/// A role, a user and a role, or a member's peer URL.
+#[derive(Clone, Message)]
+pub struct Names {
+    #[prost(string, tag = 1)]
+    first: String,
+    #[prost(string, tag = 2)]
+    second: String,
+}
+
+impl Names {
+    pub fn new(first: &str, second: &str) -> Self {
+        Self { first: first.into(), second: second.into() }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct NewUser {
+    #[prost(string, tag = 1)]
+    pub name: String,
+    #[prost(message, required, tag = 3)]
+    pub options: UserOptions,
+}
+
+#[derive(Clone, Message)]
+pub struct UserOptions {
+    #[prost(bool, tag = 1)]
+    pub no_password: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberId {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
 pub struct StatusAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(uint64, tag = 4)]
+    pub leader: u64,
     #[prost(int64, tag = 9)]
     pub bytes_in_use: i64,
 }
@@ -215,4 +277,6 @@ pub struct ListedMember {
     /// Empty for a member that has been added, and has never started.
     #[prost(string, tag = 2)]
     pub name: String,
+    #[prost(string, repeated, tag = 3)]
+    pub peer_urls: Vec<String>,
 }

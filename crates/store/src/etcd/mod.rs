@@ -17,12 +17,14 @@
 //! rejects a duplicate, and reading `serial` tells a leader what became of an unanswered attempt. A renewal fails if
 //! `serial` has gone back, so a leader whose batches etcd has lost is deposed at once.
 
+mod admin;
 mod bids;
 mod client;
 mod members;
 mod messages;
 mod renewal;
 mod scan;
+mod upkeep;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,12 +35,14 @@ use catena_wire::CandidateId;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 
+pub use self::admin::{ETCD_USERS, EtcdAdmin};
 use self::client::Client;
 pub use self::client::{CERTIFICATE_FILE, Cluster};
 use self::messages::{
     Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
 };
 pub use self::scan::Scan;
+pub use self::upkeep::{ETCD_ALARM, ETCD_CONDITIONS};
 use crate::election::{LeaderLease, RENEWAL_INTERVAL, RenewalTime, Watch};
 use crate::handover::{BidTracker, CheckIns, Nomination};
 use crate::leader::LeaderState;
@@ -46,7 +50,7 @@ use crate::{Backend, Batch, Deposed, Leader, key_after};
 
 /// What every etcd member must be started with: room for the largest batch and for ten million files, and
 /// elections that are quick and that a member returning from a partition does not disturb. Leaders compact
-/// the history themselves.
+/// the history themselves, so etcd's own compaction is only a safety net.
 pub const ETCD_FLAGS: &[&str] = &[
     "--max-txn-ops=8192",
     "--max-request-bytes=4194304",
@@ -56,8 +60,12 @@ pub const ETCD_FLAGS: &[&str] = &[
     "--pre-vote=true",
     // Members keep this many entries in memory, and an entry can be a whole batch.
     "--snapshot-count=10000",
-    "--experimental-backend-bbolt-freelist-type=map",
+    "--auto-compaction-retention=5m",
 ];
+
+/// Gives etcd 3.4 the list of free pages that later versions have by default. They would refuse to start with the flag,
+/// but ignore the variable.
+pub const ETCD_VARIABLE: (&str, &str) = ("ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", "map");
 
 /// As [`ETCD_FLAGS`] sets it. A member whose database reaches this makes the whole cluster read-only.
 pub const ETCD_QUOTA_BYTES: u64 = 8 << 30;
@@ -185,8 +193,12 @@ impl Role {
         self.leader_address.lock().clone()
     }
 
-    pub async fn check_members(&self) -> anyhow::Result<()> {
-        self.members_checked.get_or_try_init(|| members::check(&self.client)).await.copied()
+    pub async fn check_members(self: &Arc<Self>) -> anyhow::Result<()> {
+        let check = || {
+            tokio::spawn(upkeep::watch(Arc::downgrade(self)));
+            members::check(&self.client)
+        };
+        self.members_checked.get_or_try_init(check).await.copied()
     }
 
     pub async fn check_for_loss<E>(&self, check: impl Future<Output = Result<(), E>>) -> Result<(), E> {
@@ -245,6 +257,7 @@ impl Role {
         }
     }
 
+    /// [`upkeep::watch`] reports a refusal.
     pub async fn store_bytes(&self) -> Option<u64> {
         let attempt = self.client.clone().attempt(self.client.preferred(), messages::STATUS, (), TIMEOUT / 4);
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
@@ -301,7 +314,13 @@ impl Role {
             }
             renewal
         };
-        renewal::start(Client::new(&self.cluster), renewal, state, leader.progress.clone());
+        renewal::start(
+            Client::new(&self.cluster),
+            renewal,
+            state,
+            leader.progress.clone(),
+            leader.lapses.clone(),
+        );
         leader
     }
 

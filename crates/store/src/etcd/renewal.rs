@@ -1,25 +1,22 @@
-//! Keeps a leader valid, and etcd's history short.
+//! Keeps a leader valid.
 //!
 //! Renewals have their own thread and connections, so that neither a large commit nor a busy runtime delays
 //! them. One starts every interval whether or not the last has been answered, so a slow disk under etcd
 //! costs nothing until a single write takes most of the validity.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use catena_types::Moment;
 use tokio::sync::watch;
-use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::client::Client;
-use super::messages::{self, Compact, Transaction, TransactionAnswer};
+use super::messages::{self, Transaction, TransactionAnswer};
+use super::upkeep::Compactor;
 use crate::election::{LeaderLease, MAX_ROUND_TRIP, RENEWAL_INTERVAL};
 use crate::leader::{LeaderState, Progress};
-
-/// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
-/// gigabytes in a minute, and history counts against etcd's quota.
-const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 
 /// Renews until the leader is deposed or dropped.
 pub fn start(
@@ -27,11 +24,12 @@ pub fn start(
     renewal: impl Fn(Option<Moment>, Option<u64>) -> Transaction + Send + 'static,
     state: watch::Sender<LeaderState>,
     progress: Arc<Progress>,
+    lapses: Arc<AtomicU64>,
 ) {
     let run = move || {
         catena_wire::raise_priority();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state, &progress)),
+            Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state, &progress, &lapses)),
             Err(error) => tracing::error!(
                 "giving up leadership, because the runtime for renewing it cannot be started: {error}"
             ),
@@ -46,11 +44,14 @@ async fn renew(
     renewal: &impl Fn(Option<Moment>, Option<u64>) -> Transaction,
     state: &watch::Sender<LeaderState>,
     progress: &Progress,
+    lapses: &AtomicU64,
 ) {
     let mut ticks = interval(RENEWAL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut attempts = JoinSet::new();
-    let (mut unanswered, mut raft_term) = (0, None);
+    let (mut unanswered, mut raft_term, mut revision) = (0, None, 0);
+    // Since the last renewal. etcd cannot restart without an election, or else it has gone back in time.
+    let mut may_have_restarted = false;
     let mut compactor = Compactor::default();
     let mut leader_lease = LeaderLease::default();
     leader_lease.heard(Moment::now());
@@ -67,13 +68,18 @@ async fn renew(
             }
             Some(Ok((sent, renews_at, outcome))) = attempts.join_next() => match outcome {
                 Ok(TransactionAnswer { succeeded: true, header, .. }) => {
-                    (unanswered, raft_term) = (0, Some(header.raft_term));
+                    may_have_restarted |= raft_term != Some(header.raft_term) || header.revision < revision;
+                    (unanswered, raft_term, revision) = (0, Some(header.raft_term), header.revision);
                     let now = Moment::now();
                     if now - sent <= MAX_ROUND_TRIP {
                         leader_lease.heard(now);
                     }
                     match renews_at {
-                        Some(asked) => leader_lease.renewed(asked),
+                        Some(asked) => {
+                            let is_lapse = std::mem::take(&mut may_have_restarted) && leader_lease.has_lapsed(now);
+                            lapses.fetch_add(is_lapse.into(), Ordering::Relaxed);
+                            leader_lease.renewed(asked);
+                        }
                         None if leader_lease.may_renew(now) && !progress.is_stuck(now) => ticks.reset_immediately(),
                         None => {}
                     }
@@ -81,6 +87,7 @@ async fn renew(
                     compactor.saw(client, header.revision);
                 }
                 Ok(_) => return,
+                // The client has logged it, and the next attempt is on its way.
                 Err(_) => {}
             },
         }
@@ -90,29 +97,5 @@ async fn renew(
 fn publish(state: &mut LeaderState, leader_lease: LeaderLease) {
     if *state != LeaderState::Deposed {
         *state = LeaderState::Elected(leader_lease);
-    }
-}
-
-/// Remembers a revision, and drops what came before it once it is [`HISTORY`] old.
-#[derive(Default)]
-struct Compactor {
-    remembered: Option<(i64, Instant)>,
-    /// Each compaction reads every key, and etcd would queue any number of them.
-    running: Option<JoinHandle<()>>,
-}
-
-impl Compactor {
-    fn saw(&mut self, client: &Client, revision: i64) {
-        let is_idle = self.running.as_ref().is_none_or(JoinHandle::is_finished);
-        if let Some((revision, _)) =
-            self.remembered.take_if(|(_, since)| is_idle && since.elapsed() >= HISTORY)
-        {
-            // One try is enough: the next compaction covers this one.
-            let compact = Compact { revision, physical: true };
-            let attempt =
-                client.clone().attempt::<_, ()>(client.preferred(), messages::COMPACT, compact, HISTORY / 4);
-            self.running = Some(tokio::spawn(async { drop(attempt.await) }));
-        }
-        self.remembered.get_or_insert_with(|| (revision, Instant::now()));
     }
 }

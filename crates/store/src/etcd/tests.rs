@@ -103,6 +103,14 @@ async fn etcd_keeps_the_contract() {
 }
 
 #[tokio::test]
+async fn a_server_that_listens_on_ipv6_reaches_etcd_on_ipv4() {
+    let etcd = Etcd::start(1);
+    let store =
+        Store::open(&etcd.location.parse().unwrap(), Some(std::net::Ipv6Addr::LOCALHOST.into())).unwrap();
+    assert_eq!(timed("election", store.role("manager").campaign("")).await.term(), 1);
+}
+
+#[tokio::test]
 async fn a_standby_replaces_a_silent_leader_and_fences_it() {
     let etcd = Etcd::start(1);
     let role = etcd.raw_role("manager");
@@ -235,9 +243,13 @@ async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
 
     let packaged = include_str!("../../../../deploy/etcd.default");
     assert!(packaged.contains(&format!("DAEMON_ARGS=\"{}\"", ETCD_FLAGS.join(" "))));
+    assert!(packaged.contains(&format!("\n{}={}\n", ETCD_VARIABLE.0, ETCD_VARIABLE.1)));
     let settings = packaged.lines().filter_map(|line| line.strip_prefix("ETCD_")?.split_once('='));
-    let flags =
-        settings.filter(|(name, _)| !name.starts_with("PEER") && *name != "DATA_DIR").map(|(name, value)| {
+    let flags = settings
+        .filter(|(name, _)| {
+            !name.starts_with("PEER") && *name != "DATA_DIR" && !ETCD_VARIABLE.0.ends_with(name)
+        })
+        .map(|(name, value)| {
             format!(
                 "--{}={}",
                 name.to_lowercase().replace('_', "-"),
@@ -253,9 +265,9 @@ async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
     for order in [
         "user add root --no-password",
         "user add catena --no-password",
-        "role add catena",
-        "role grant-permission catena --prefix readwrite catena/",
-        "user grant-role catena catena",
+        "role add root",
+        "user grant-role root root",
+        "user grant-role catena root",
         "auth enable",
     ] {
         let mut etcdctl = Command::new("etcdctl");
@@ -270,7 +282,9 @@ async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
         assert!(output.status.success(), "{order}: {}", String::from_utf8_lossy(&output.stderr));
     }
 
-    assert!(trial("ours").await.unwrap_err().contains("give the user that our certificate names a role"));
+    assert!(
+        trial("ours").await.unwrap_err().contains("give the user that our certificate names the role root")
+    );
     let foreign = tempfile::tempdir().unwrap();
     let other = Authority::create_cluster(foreign.path()).unwrap().for_etcd(foreign.path()).unwrap();
     other.issue("catena", &[], Expiry::after(DAY), path("foreign").as_ref()).unwrap();

@@ -1,0 +1,158 @@
+//! Keeps etcd's history short, and makes known whatever would let etcd fill up or has made it stop.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use catena_wire::conditions::{self, Health};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tonic::{Code, Status};
+
+use super::Role;
+use super::client::{Client, GRANT_ROOT, RECOVER_SPACE, is_denial};
+use super::messages::{self, AlarmList, Compact, StatusAnswer};
+
+/// Begins the name of each condition that concerns etcd.
+pub const ETCD_CONDITIONS: &str = "etcd_";
+/// The condition of an etcd that takes no writes.
+pub const ETCD_ALARM: &str = "etcd_alarm";
+const UNCOMPACTED: &str = "etcd_uncompacted";
+const SIZE_UNKNOWN: &str = "etcd_size_unknown";
+
+/// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
+/// gigabytes in a minute, and history counts against etcd's quota.
+const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
+/// A member that is down fails a compaction or two, and the next one covers those.
+const MAX_FAILED_COMPACTIONS: u32 = 6;
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(5);
+const TIME_LIMIT: Duration = Duration::from_millis(125);
+
+/// Remembers a revision, and drops what came before it once it is [`HISTORY`] old. Each leader has one.
+#[derive(Default)]
+pub struct Compactor {
+    remembered: Option<(i64, Instant)>,
+    /// At most one. Each compaction reads every key, and etcd would queue any number of them.
+    running: JoinSet<Result<(), Status>>,
+    failures: u32,
+}
+
+impl Compactor {
+    pub fn saw(&mut self, client: &Client, revision: i64) {
+        if let Some(outcome) = self.running.try_join_next() {
+            self.judge(outcome.expect("a panic stops the process"));
+        }
+        let is_due = |(_, since): &mut (i64, Instant)| self.running.is_empty() && since.elapsed() >= HISTORY;
+        if let Some((revision, _)) = self.remembered.take_if(is_due) {
+            self.running.spawn(compact(client.clone(), client.preferred(), revision, HISTORY / 4));
+        }
+        self.remembered.get_or_insert_with(|| (revision, Instant::now()));
+    }
+
+    fn judge(&mut self, outcome: Result<(), Status>) {
+        let Err(status) = outcome else {
+            self.failures = 0;
+            return conditions::clear(UNCOMPACTED);
+        };
+        self.failures += 1;
+        if is_denial(&status) || self.failures > MAX_FAILED_COMPACTIONS {
+            conditions::raise(UNCOMPACTED, Health::Warning, describe_uncompacted(&status));
+        }
+    }
+}
+
+impl Drop for Compactor {
+    /// The next leader finds out for itself.
+    fn drop(&mut self) {
+        conditions::clear(UNCOMPACTED);
+    }
+}
+
+/// A revision that is out of range has been compacted by another leader, or is a trial's.
+async fn compact(client: Client, member: usize, revision: i64, time_limit: Duration) -> Result<(), Status> {
+    match client.attempt(member, messages::COMPACT, Compact { revision, physical: true }, time_limit).await {
+        Err(status) if status.code() == Code::OutOfRange => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Runs in leaders and standbys alike, because an alarm soon leaves no leader. A member that does not answer changes
+/// nothing here: the client logs that.
+pub async fn watch(role: Weak<Role>) {
+    while let Some(client) = role.upgrade().map(|role| role.client.clone()) {
+        let (alarm, size) =
+            tokio::join!(find_alarm(&client, client.preferred()), try_status(&client, client.preferred()));
+        for (name, health, found) in
+            [(ETCD_ALARM, Health::Unavailable, alarm), (SIZE_UNKNOWN, Health::Warning, size)]
+        {
+            match found {
+                Finding::Trouble(text) => conditions::raise(name, health, text),
+                Finding::Fine => conditions::clear(name),
+                Finding::NoAnswer => {}
+            }
+        }
+        let failure = "the certificate for etcd is unusable, so this server could not start again";
+        conditions::watch("etcd_certificate", failure, client.check_certificate());
+        sleep(INSPECTION_INTERVAL).await;
+    }
+}
+
+/// What is wrong with the upkeep of this member, and what to do. It changes nothing.
+pub async fn inspect(client: &Client, member: usize) -> Vec<String> {
+    let trial = compact(client.clone(), member, i64::MAX, TIME_LIMIT).await;
+    let mut troubles = Vec::from_iter(trial.err().as_ref().map(describe_uncompacted));
+    for found in [try_status(client, member).await, find_alarm(client, member).await] {
+        match found {
+            Finding::Trouble(text) => troubles.push(text),
+            Finding::NoAnswer => {
+                troubles.push(format!("{} does not tell its size and alarms", client.urls()[member]))
+            }
+            Finding::Fine => {}
+        }
+    }
+    troubles
+}
+
+enum Finding {
+    Fine,
+    Trouble(String),
+    NoAnswer,
+}
+
+async fn try_status(client: &Client, member: usize) -> Finding {
+    match client.clone().attempt::<_, StatusAnswer>(member, messages::STATUS, (), TIME_LIMIT).await {
+        Ok(_) => Finding::Fine,
+        Err(status) if is_denial(&status) => Finding::Trouble(format!(
+            "etcd refuses to tell its size, so nothing keeps a volume from filling it; {GRANT_ROOT}"
+        )),
+        Err(_) => Finding::NoAnswer,
+    }
+}
+
+async fn find_alarm(client: &Client, member: usize) -> Finding {
+    let listed = client.clone().attempt::<_, AlarmList>(member, messages::ALARM, (), TIME_LIMIT).await;
+    let worst = match listed {
+        Ok(list) => list.alarms.iter().map(|alarm| alarm.kind).max(),
+        Err(_) if client.was_refused_space_within(INSPECTION_INTERVAL) => Some(messages::NO_SPACE),
+        Err(status) if is_denial(&status) => None,
+        Err(_) => return Finding::NoAnswer,
+    };
+    match worst {
+        None => Finding::Fine,
+        Some(messages::NO_SPACE) => {
+            Finding::Trouble(format!("etcd is full (alarm NOSPACE) and takes no writes, so calls wait; {RECOVER_SPACE}"))
+        }
+        Some(_) => Finding::Trouble(
+            "a member of etcd is damaged (alarm CORRUPT), so calls wait; replace the member that `etcdctl alarm list` \
+             names, as operations.md says, and run `etcdctl alarm disarm`"
+                .into(),
+        ),
+    }
+}
+
+fn describe_uncompacted(status: &Status) -> String {
+    let cure = if is_denial(status) { GRANT_ROOT } else { "see its members' logs" };
+    format!(
+        "etcd refuses to compact its history ({}), so it will fill up and stop the cluster; {cure}",
+        status.message()
+    )
+}
