@@ -1,18 +1,20 @@
 //! `catena credentials`: creates a cluster's certificate authority, and issues, renews and revokes
 //! credentials.
 
+mod ledger;
+
 use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use catena_store::ETCD_USERS;
 use catena_types::ClusterId;
 use catena_wire::{Authority, Claims, CredentialsId, DAY, Expiry, Role, Scope, Volumes};
 use serde::Serialize;
 
+use self::ledger::Ledger;
 use crate::terminal::Output;
 
-/// etcd's users, by the names in their certificates: Catena's servers, and the operator.
-const ETCD_USERS: [&str; 2] = ["catena", "root"];
 const ETCD_MEMBER: &str = "member";
 
 #[derive(clap::Subcommand)]
@@ -108,6 +110,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { terms, cluster } => {
             let authority = Authority::create(&terms.directory, cluster)?;
+            Ledger::create(&terms.directory)?;
             issue(&authority, &terms, &Role::ALL, Scope::UNLIMITED, None)
         }
         Command::Issue { terms, roles, out, read, write } => {
@@ -116,25 +119,40 @@ pub fn run(command: Command) -> Result<()> {
             let scope = read.or(write).map_or(Scope::UNLIMITED, |_| limited);
             issue(&Authority::open(&terms.directory)?, &terms, &roles, scope, out)
         }
-        Command::Revoke { terms, ids } => {
-            let mut authority = Authority::open(&terms.directory)?;
-            let last_issued = Claims::in_file(&Role::Server.file_in(&terms.directory));
-            authority.revoke(&terms.directory, &ids)?;
-            issue(&authority, &terms, &[Role::Server], Scope::UNLIMITED, None)?;
-            eprintln!(
-                "Install that file on every server. Each refuses the revoked credentials from then on."
-            );
-            if last_issued.is_ok_and(|claims| ids.contains(&claims.id)) {
-                eprintln!(
-                    "You have revoked the previous server.pem. Servers that have the new one refuse those that \
-                     do not, so install it on all of them at once. Then renew the clients' and admins' credentials."
-                );
-            }
-            Ok(())
-        }
+        Command::Revoke { terms, ids } => revoke(&terms, &ids),
         Command::Etcd { terms, members } => issue_for_etcd(&terms, &members),
         Command::Show { file, output } => report(output, &[Issued::in_file(file)?]),
     }
+}
+
+/// An ID that matches nothing is revoked too: an earlier release, or a copy of the authority, may have issued it.
+fn revoke(terms: &Terms, ids: &[CredentialsId]) -> Result<()> {
+    let (mut authority, mut ledger) = (Authority::open(&terms.directory)?, Ledger::open(&terms.directory)?);
+    Role::ALL.iter().try_for_each(|role| ledger.add(&role.file_in(&terms.directory)))?;
+    let last_issued = Claims::in_file(&Role::Server.file_in(&terms.directory));
+    authority.revoke(&terms.directory, ids)?;
+    ids.iter().filter_map(|&id| ledger.find(id)).for_each(|line| eprintln!("Revoked {line}"));
+    issue(&authority, terms, &[Role::Server], Scope::UNLIMITED, None)?;
+    eprintln!("Install that file on every server. Each refuses the revoked credentials from then on.");
+    if last_issued.is_ok_and(|claims| ids.contains(&claims.id)) {
+        eprintln!(
+            "You have revoked the previous server.pem. Servers that have the new one refuse those that \
+             do not, so install it on all of them at once. Then renew the clients' and admins' credentials."
+        );
+    }
+    let unmatched =
+        Vec::from_iter(ids.iter().filter(|&&id| ledger.find(id).is_none()).map(ToString::to_string));
+    if !unmatched.is_empty() {
+        let doubt = format!(
+            "{} matches no credentials in {}. It has been revoked anyway, but if it is mistyped, the credentials that you \
+             meant still work. `catena credentials show FILE` gives their ID",
+            unmatched.join(", "),
+            ledger.path().display()
+        );
+        ensure!(!ledger.is_complete(), doubt);
+        eprintln!("Warning: {doubt}. That list lacks most credentials that earlier releases issued.");
+    }
+    Ok(())
 }
 
 fn issue(
@@ -150,14 +168,17 @@ fn issue(
         "only a client can be limited by --read and --write"
     );
     let expiry = Expiry::after(DAY * terms.days);
+    let mut ledger = Ledger::open(&terms.directory)?;
     let issued = roles.iter().map(|&role| {
         let path = out.clone().unwrap_or_else(|| role.file_in(&terms.directory));
         let is_credentials = !path.exists() || Claims::in_file(&path).is_ok();
         ensure!(is_credentials, "{} holds something other than credentials; remove it first", path.display());
+        ledger.add(&path)?;
         match role {
             Role::Client => authority.issue_within(scope, expiry, &path)?,
             Role::Admin | Role::Server => authority.issue(role, expiry, &path)?,
         }
+        ledger.add(&path)?;
         Issued::in_file(path)
     });
     report(terms.output, &issued.collect::<Result<Vec<_>>>()?)
