@@ -3,7 +3,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Config, ROOT};
 use catena_wire::meta::VolumeId;
 
@@ -46,10 +46,24 @@ pub fn run(graft: &Graft) -> Result<()> {
 fn attach(client: &Client, graft: &Graft) -> Result<()> {
     let mut names = graft.at.components().filter(|part| *part != Component::RootDir);
     let Some(Component::Normal(last)) = names.next_back() else { bail!("the path must end in a new name") };
-    let parent = names.try_fold(ROOT, |parent, name| {
-        client.lookup(parent, name.as_os_str().as_bytes()).map(|attributes| attributes.inode)
-    })?;
+    let (mut parent, mut path) = (ROOT, PathBuf::from("/"));
+    let mut directories = vec![(parent, path.clone())];
+    for name in names {
+        parent = client.lookup(parent, name.as_os_str().as_bytes())?.inode;
+        path.push(name);
+        directories.push((parent, path.clone()));
+    }
     let around = VolumeId::of(parent).0;
     ensure!(graft.volume > around, "the parent directory is in volume {around}, so --volume must be higher");
-    Ok(client.graft(parent, last.as_bytes(), VolumeId(graft.volume))?)
+    client.graft(parent, last.as_bytes(), VolumeId(graft.volume)).map_err(|error| {
+        let has_schedule = |directory| client.list_schedules(directory).is_ok_and(|all| !all.is_empty());
+        match directories.iter().find(|&&(it, _)| VolumeId::of(it).0 == around && has_schedule(it)) {
+            Some((_, path)) if error.errno() == rustix::io::Errno::XDEV.raw_os_error() => anyhow!(
+                "that would end the snapshot schedule of {}, because a snapshot cannot cross volumes. Graft elsewhere, or \
+                 replace that schedule with one for each directory below it",
+                path.display()
+            ),
+            _ => error.into(),
+        }
+    })
 }

@@ -293,6 +293,7 @@ impl Volume {
         if volume <= self.settings.volume {
             return Err(Error::Invalid.into());
         }
+        self.tree.check_unscheduled(parent)?;
         self.recall_for(&[parent], &[])?;
         self.set_entry((parent, name), Some((volume.root(), Kind::Directory)));
         Ok(())
@@ -371,6 +372,10 @@ impl Volume {
                 return Err(Error::Invalid.into());
             }
             _ => {}
+        }
+        self.tree.check_move_spares_schedules(moved.0, to.0)?;
+        if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
+            self.tree.check_move_spares_schedules(other, from.0)?;
         }
         let changes_parent = from.0 != to.0;
         self.tree.check_may_take(by, by.approved[0], from.0, moved.0, changes_parent)?;

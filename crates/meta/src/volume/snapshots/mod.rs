@@ -17,6 +17,7 @@
 
 mod barrier;
 mod deletion;
+mod grafts;
 mod restoring;
 mod schedules;
 mod space;

@@ -94,6 +94,8 @@ impl Volume {
             return Err(Error::NoSchedule.into());
         } else if old.is_none() && is_full {
             return Err(Error::TooManySchedules.into());
+        } else if old.is_none() && self.tree.has_graft_below(directory) {
+            return Err(Error::SnapshotCrossesVolumes.into());
         }
         let due = old.map_or(self.now.wall.seconds, |old| old.due);
         self.store_schedule(key, (new.keep > 0).then_some(StoredSchedule { keep: new.keep, due }));

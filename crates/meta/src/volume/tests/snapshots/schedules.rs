@@ -102,3 +102,23 @@ fn a_schedule_leaves_a_cut_off_hosts_pending_appends_alone() {
         assert_eq!(rig.volume.scheduler.failing_count(), 1);
     }
 }
+
+#[test]
+fn no_graft_gets_below_a_schedule() {
+    let mut rig = Rig::with_snapshots();
+    let [scheduled, other] = ["scheduled", "other"].map(|name| rig.make(ROOT, name, Kind::Directory));
+    let inner = rig.make(scheduled, "inner", Kind::Directory);
+    rig.call(A, schedule(scheduled, 1, Requester::ROOT)).unwrap();
+    let graft = |parent| Operation::Graft { parent, name: "graft".into(), volume: VolumeId(1) };
+    assert_eq!(rig.call(A, graft(inner)), Err(Error::SnapshotCrossesVolumes));
+    rig.call(A, graft(other)).unwrap();
+    assert_eq!(rig.call(A, schedule(other, 1, Requester::ROOT)), Err(Error::SnapshotCrossesVolumes));
+    let (outside, inside) = ((ROOT, "other"), (scheduled, "inner"));
+    assert_eq!(rig.call(A, rename(outside, inside)), Err(Error::VolumeRoot));
+    let mut exchange = rename(inside, outside);
+    let Operation::Rename { mode, .. } = &mut exchange else { panic!() };
+    *mode = RenameMode::Exchange;
+    assert_eq!(rig.call(A, exchange), Err(Error::VolumeRoot));
+    rig.call(A, schedule(scheduled, 0, Requester::ROOT)).unwrap();
+    rig.call(A, rename(outside, inside)).unwrap();
+}
