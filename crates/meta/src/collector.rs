@@ -15,11 +15,12 @@ use std::sync::atomic::Ordering;
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{Deadline, Error};
+use catena_chunk_client::Deadline;
 use catena_types::{ChainId, ChunkId, Epoch, InodeId, Place};
 use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
+use crate::collection_failures::CollectionFailures;
 use crate::term::Term;
 use crate::tree::Garbage;
 use crate::volume::{GarbageCursor, Volume};
@@ -39,9 +40,14 @@ const SWEEP_PAUSE_PER_CHUNK: Duration = Duration::from_micros(10);
 
 /// The threads end with the term.
 pub fn start(term: &Arc<Term>, volume: VolumeId) -> io::Result<()> {
-    let unswept = Arc::default();
+    let (unswept, failures) = (Arc::default(), Arc::default());
     let spawn = |name: &str, job: fn(&Collector)| {
-        let collector = Collector { term: term.clone(), volume, unswept: Arc::clone(&unswept) };
+        let collector = Collector {
+            term: term.clone(),
+            volume,
+            unswept: Arc::clone(&unswept),
+            failures: Arc::clone(&failures),
+        };
         Builder::new().name(name.into()).spawn(move || job(&collector)).map(drop)
     };
     spawn("collect", Collector::delete_listed)?;
@@ -54,6 +60,7 @@ struct Collector {
     volume: VolumeId,
     /// The chains on which a file's sweep has failed, and no sweep of the volume has succeeded since.
     unswept: Arc<Mutex<BTreeSet<ChainId>>>,
+    failures: Arc<CollectionFailures>,
 }
 
 impl Collector {
@@ -105,7 +112,7 @@ impl Collector {
         };
         let mut after = Some(ChunkId { inode: *inode, generation: 0, index: 0 });
         while after.is_some_and(|chunk| chunk.inode == *inode) {
-            let list = || self.term.chunks.list(chain, after, limit, Deadline::within(TIMEOUT)).ok();
+            let list = || self.list(chain, after, limit);
             let Some(found) = self.can_delete_from(chain).then(list).flatten() else { return false };
             after = found.last().copied();
             if !found.into_iter().filter(is_named).all(|chunk| self.delete(chain, chunk)) {
@@ -136,7 +143,11 @@ impl Collector {
         while self.pause(OVERFULL_SWEEP_INTERVAL) {
             let is_due = Instant::now() >= due || self.term.is_overfull.load(Ordering::Relaxed);
             let unswept = std::mem::take(&mut *self.unswept.lock());
-            for chain in self.chains().into_iter().filter(|chain| is_due || unswept.contains(chain)) {
+            for chain in self
+                .chains()
+                .into_iter()
+                .filter(|chain| is_due || unswept.contains(chain) || self.failures.has(*chain))
+            {
                 let is_swept = self.can_delete_from(chain) && self.sweep(chain, inodes.clone());
                 if !is_swept && unswept.contains(&chain) {
                     self.unswept.lock().insert(chain);
@@ -154,11 +165,7 @@ impl Collector {
         // No chunk has generation zero.
         let mut after = Some(ChunkId { inode: *inodes.start(), generation: 0, index: 0 });
         while after.is_some_and(|chunk| inodes.contains(&chunk.inode)) && !self.term.has_ended() {
-            let Ok(mut found) =
-                self.term.chunks.list(chain, after, PAGE_CHUNKS as u32, Deadline::within(TIMEOUT))
-            else {
-                return false;
-            };
+            let Some(mut found) = self.list(chain, after, PAGE_CHUNKS as u32) else { return false };
             after = found.last().copied();
             sleep(SWEEP_PAUSE_PER_CHUNK * found.len() as u32);
             self.term.with_volume(|volume| found.retain(|&chunk| volume.is_garbage(chain, chunk)));
@@ -181,8 +188,16 @@ impl Collector {
             return false;
         }
         let deadline = Deadline::within(TIMEOUT).without_waiting_for_copies();
-        let failed = |error: &Error| tracing::debug!(%chain, %chunk, %error, "cannot delete a chunk yet");
-        self.term.chunks.delete(chain, chunk, Epoch(u64::MAX), deadline).inspect_err(failed).is_ok()
+        let outcome = self.term.chunks.delete(chain, chunk, Epoch(u64::MAX), deadline);
+        self.failures.watch(chain, outcome, Instant::now()).is_some()
+    }
+
+    fn list(&self, chain: ChainId, after: Option<ChunkId>, limit: u32) -> Option<Vec<ChunkId>> {
+        self.failures.watch(
+            chain,
+            self.term.chunks.list(chain, after, limit, Deadline::within(TIMEOUT)),
+            Instant::now(),
+        )
     }
 
     fn chains(&self) -> Vec<ChainId> {

@@ -13,6 +13,7 @@
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
 pub mod check;
+mod collection_failures;
 mod collector;
 mod drive_witnesses;
 mod leadership;
