@@ -63,6 +63,7 @@ that earlier entries use. These recur everywhere:
 | [One machine, four roles](one-machine.md) | Shortening the stall when a leader and a storage server die together |
 | [Partitioned leaders](cut-off-leaders.md) | Replacing a leader that reaches etcd but not the nodes that need it |
 | [The wrong store](wrong-stores.md) | Keeping a server that starts on an empty or old etcd from destroying data |
+| [Named witnesses](named-witnesses.md) | Which drives a meta server must hear before it trusts an etcd that may have restarted |
 
 ## Drives
 

@@ -15,12 +15,12 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
     write_file,
 )
+from harness.etcd import etcdctl
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 ETCD = ["etcd-0", "etcd-1", "etcd-2"]
@@ -64,10 +64,6 @@ def stop_the_drives_learning(lab):
     lab.kill(*MANAGERS)
 
 
-def etcdctl(lab, url, *words):
-    return lab.run("etcdctl", f"--endpoints={url}", *words, check=False, environment={"ETCDCTL_API": "3"})
-
-
 def rebuild_etcd(lab, survivor, command):
     """The guide's steps, for a lab whose etcd is down."""
     others = [member for member in ETCD if member != survivor]
@@ -109,8 +105,11 @@ def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
     lab.up("--etcd", servers=servers)
     write_file(lab.path(0, "old"), b"old")
     stop_the_drives_learning(lab)
-    if not drives_know:
-        lab.kill(*lab.servers())
+    records = {
+        file: file.read_bytes()
+        for file in (lab.drive(it) / "positions" for it in lab.servers())
+        if file.exists()
+    }
     lab.copy_disks(*members)
     os.mkdir(lab.path(0, "new"))
     # Gives the member that keeps its disk time to apply the write, which it has logged already.
@@ -120,6 +119,9 @@ def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
     lab.forget_logs(*METAS)
     lab.roll_back(*members)
     if not drives_know:
+        lab.kill(*lab.servers())
+        for file, record in records.items():
+            file.write_bytes(record)
         start(lab, *lab.servers())
     return command
 
@@ -212,7 +214,9 @@ def test_meta_keeps_waiting_for_witnesses_through_further_failures_and_the_statu
     start(lab, *METAS)
     expect_wait(8, "when it restarts")
     wait_until(lambda: lab.status().get("unproven"), "the chains are unproven again")
-    (warning,) = [it for it in lab.status()["warnings"] if "no meta server leads" in it]
+    (warning,) = wait_until(
+        lambda: [it for it in lab.status()["warnings"] if "witnesses" in it], "it is reported"
+    )
     expect(all(it in warning for it in [*others, "catena trust --drives-are-current"]), warning)
     start(lab, *others)
     expect_refusal_before_serving(lab)
@@ -352,12 +356,28 @@ def test_an_old_copy_is_refused_while_two_witnesses_are_away_and_their_chains_se
     expect(not serves_without(lab, 2), "the old copy is served")
 
 
-@known_issue("old-copy-is-served-while-its-witnesses-are-away", sometimes=True)
 def test_an_old_copy_is_not_served_while_every_witness_is_away(lab):
     expect(not serves_without(lab, None), "the old copy is served")
 
 
-@pytest.mark.parametrize("dead", [1, 2, 3])
+def test_two_witnesses_that_were_absent_do_not_vouch_for_the_store_without_the_third(lab):
+    lab.up("--etcd")
+    *absent, last = lab.servers()
+    lab.copy_disks(*ETCD)
+    assert not lab.path(0, "new").exists()
+    lab.signal(signal.SIGSTOP, *absent)
+    assert attempt(os.mkdir, lab.path(0, "new")) is None
+    lab.kill(*ETCD, *LEADERS, *MOUNTS, *lab.servers())
+    lab.forget_logs(*METAS)
+    lab.roll_back(*ETCD)
+    start(lab, *ETCD, *LEADERS, *absent)
+    eventually(lambda: has_led(lab) or "waiting for storage servers" in lab.log("meta-0"))
+    expect(not eventually(lambda: has_led(lab), 8), "the old copy is served")
+    start(lab, last)
+    expect_refusal_before_serving(lab)
+
+
+@pytest.mark.parametrize("dead", [1, 2])
 def test_new_leaders_do_not_wait_for_servers_that_have_died_while_the_others_kept_running(lab, dead):
     lab.up(servers=5, mounts=1)
     write_file(lab.path(0, "file"), b"data")
@@ -427,20 +447,13 @@ def test_a_drive_that_returns_late_shows_the_loss_however_far_the_old_copy_has_c
     first, others = make_one_server_no_witness(lab)
     start(lab, *ETCD, *LEADERS, first)
     wait_until(lambda: lab.status().get("unproven"), "the chains are unproven")
+    wait_until(lambda: "witnesses answer" in str(lab.status().get("warnings")), "meta waits")
     lab.admin("trust", "--drives-are-current")
     start(lab, "mount-1")
     for number in range(20):
         os.mkdir(lab.path(1, f"later-{number}"))
     start(lab, *others)
     expect(is_refused(lab), "the old copy is served")
-
-
-def test_changes_to_names_do_not_wait_for_drives_that_hang(lab):
-    lab.up(mounts=1)
-    for count, server in enumerate(lab.servers(), 1):
-        lab.signal(signal.SIGSTOP, server)
-        made = attempt(lambda count=count: [os.mkdir(lab.path(0, f"{count}-{it}")) for it in range(100)])
-        expect(isinstance(made, list), f"with {count} servers stopped, 100 directories give {made!r}")
 
 
 def test_the_member_that_returns_last_is_awaited_and_brings_back_what_the_others_lost(lab):

@@ -62,8 +62,10 @@ def test_a_chain_outlives_its_last_member(lab, fate):
     write_file(here, b"old")
     head, middle, tail = lab.members("file")
     descriptors = [os.open(path, os.O_RDWR) for path in (here, there)]
-    os.pwrite(descriptors[0], b"old", 0)
-    os.pread(descriptors[1], 3, 0)
+    # After a few turns a write needs nothing of meta, and so reaches the head before the eviction.
+    for _ in range(3):
+        os.pwrite(descriptors[0], b"old", 0)
+        os.pread(descriptors[1], 3, 0)
     lab.each("pause", middle, tail)
     in_thread(os.pwrite, descriptors[0], b"new", 0)
     wait_until(lambda: lab.members("file") == [head], "the chain is down to its head")

@@ -26,6 +26,7 @@ mod terminal;
 mod top;
 mod trust;
 mod upgrade;
+mod witnesses;
 
 use std::ffi::OsString;
 use std::io::Write;

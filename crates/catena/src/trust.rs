@@ -46,16 +46,30 @@ pub fn run(options: &Options) -> Result<()> {
         .iter()
         .filter(|it| !it.older_copies.is_empty() && !unproven_ids.contains(&it.chain));
     let older = Vec::from_iter(older);
+    let is_ordered = options.drives_are_current || options.accept_data_loss;
+    let volumes = crate::witnesses::awaited(&cluster, &status, is_ordered);
     let report = |trusted: bool, text: &str| {
-        options.output.report(&json!({ "trusted": trusted, "chains": unproven, "older": older }), text)
+        options.output.report(
+            &json!({ "trusted": trusted, "chains": unproven, "older": older, "volumes": volumes }),
+            text,
+        )
     };
+    if unproven.is_empty() && (older.is_empty() || !options.accept_data_loss) && !volumes.is_empty() {
+        report(is_ordered, &[describe_older(&status, &older), volumes.clone()].concat().join("\n"))?;
+        anyhow::ensure!(
+            is_ordered,
+            "nothing was changed. If those drives will not return, add --drives-are-current"
+        );
+        return Ok(());
+    }
     if unproven.is_empty() && older.is_empty() {
         return report(
             false,
             "No chain is waiting for a drive to be trusted, so there is nothing to decide.",
         );
     }
-    let findings = [describe_unproven(unproven), describe_older(&status, &older)].concat().join("\n");
+    let findings =
+        [describe_unproven(unproven), describe_older(&status, &older), volumes.clone()].concat().join("\n");
     let trusts_holders = options.drives_are_current && !unproven.is_empty();
     if !trusts_holders && !options.accept_data_loss {
         report(false, &findings)?;

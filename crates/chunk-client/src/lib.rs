@@ -41,7 +41,7 @@ use parking_lot::{Mutex, RwLock};
 pub use read::coalesce::coalescer;
 pub use read::{Outcome, Piece};
 pub use relay::Relay;
-pub use witnesses::PositionRecorder;
+pub use witnesses::WitnessCalls;
 
 use crate::backlog::Backlog;
 use crate::link_permits::LinkPermits;

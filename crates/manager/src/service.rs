@@ -140,7 +140,10 @@ impl Handler<Manager> for Service {
                 .leadership
                 .published()
                 .map(|_| Response::Metas(within(&peer.scope, self.metas(Moment::now())))),
-            (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
+            (Request::Status, role) => match self.status().await {
+                None if role != Role::Server => etcd_alarm(),
+                status => status.map(|status| Response::Status(status.into())),
+            },
             (
                 Request::Heartbeat(_)
                 | Request::AnnounceMeta(_)
@@ -155,6 +158,13 @@ impl Handler<Manager> for Service {
         };
         answer.unwrap_or(Response::NotLeader)
     }
+}
+
+/// No manager can lead while etcd has an alarm, so each tells the operator why.
+fn etcd_alarm() -> Option<Response> {
+    let alarm =
+        catena_wire::conditions::raised().into_iter().find(|it| it.name == catena_store::ETCD_ALARM)?;
+    Some(Response::Refused(format!("no manager can lead, because {}", alarm.text)))
 }
 
 fn needs(role: &str) -> Response {
@@ -288,7 +298,9 @@ fn leaderless_warning(volume: u32, status: &Status) -> String {
         "no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store"
     );
     let servers = &status.awaited_servers;
-    if servers.len() < WITNESSES {
+    // A meta server that names its witnesses reports its own wait.
+    if servers.len() < WITNESSES || status.releases.format_level.allows(catena_types::Feature::NamedWitnesses)
+    {
         return stall;
     }
     let named = servers[..servers.len().min(MAX_HOSTS_NAMED)].join(", ");

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::drive_witnesses::DriveWitnesses;
+use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
 use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
@@ -35,7 +35,12 @@ const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
+const UNANNOUNCED: &str = "meta_refused";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A leader that cannot reach its witnesses stays out of the election for this long.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
+/// The standby may do no better, so a server gives way at most this often.
+const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// One meta server: it stands by or leads, and passes requests to the current [`Term`].
 pub struct Leadership {
@@ -47,6 +52,8 @@ pub struct Leadership {
     signer: PositionSigner,
     /// Where this server's last term ended, as it is a witness too, and what the drives have had since.
     seen: Mutex<Vec<LogPosition>>,
+    absences: Arc<Absences>,
+    gave_way_at: Mutex<Option<Instant>>,
     is_new_process: AtomicBool,
     was_answered: AtomicBool,
     relay: Relay,
@@ -70,6 +77,8 @@ impl Leadership {
             term,
             signer: PositionSigner::new(credentials),
             seen: Mutex::default(),
+            absences: Absences::new(settings.volume).into(),
+            gave_way_at: Mutex::default(),
             is_new_process: AtomicBool::new(true),
             was_answered: AtomicBool::new(false),
             relay,
@@ -112,30 +121,43 @@ impl Leadership {
             return self.refuse_store(&leader, &witnesses).await;
         }
         let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
+        let roster = Roster::load(&self.role).await?;
         let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
-        let term = Term::new(leader, self.chunks.clone(), self.settings, tree, log, witnesses);
+        let term = Term::new(
+            leader,
+            self.chunks.clone(),
+            self.settings,
+            tree,
+            log,
+            witnesses,
+            self.absences.clone(),
+        );
         self.term.send_replace(Some(term.clone()));
         let _end = OnDrop(|| {
             self.term.send_replace(None);
             term.end();
             *self.seen.lock() = vec![term.position()];
         });
-        term.start_committing(self.metrics.commits.clone())?;
+        term.start_committing(roster, self.metrics.commits.clone())?;
         let collect_and_follow = async {
             term.await_witnesses().await;
             collector::start(&term, self.settings.volume)?;
             lineage_guard.follow(lineage_id, || term.durable_revision()).await
         };
-        let drives = DriveWitnesses::new(&lineage_guard, &self.chunks);
+        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| at.elapsed() >= GIVE_WAY_INTERVAL);
         let is_contradicted = tokio::select! {
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
             () = crate::rollbacks::follow(&term, self.settings.volume) => false,
             () = term.until_contradicted() => true,
-            outcome = drives.until_contradicted(|seen| term.witnesses.is_lacking(seen)) => outcome.map(|()| true)?,
+            outcome = watch_fleet(&term, &lineage_guard, may_give_way) => {
+                outcome?;
+                self.give_way(&term).await;
+                false
+            }
             outcome = collect_and_follow => outcome.map(|()| true)?,
         };
         if is_contradicted {
@@ -144,6 +166,17 @@ impl Leadership {
         }
         tracing::warn!(volume, "another server leads the volume now");
         Ok(())
+    }
+
+    async fn give_way(&self, term: &Term) {
+        tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
+        *self.gave_way_at.lock() = Some(Instant::now());
+        term.end();
+        self.term.send_replace(None);
+        // If the store does not answer, the term runs out by itself.
+        if timeout(GIVE_WAY_FOR, term.leader.resign()).await.is_ok() {
+            sleep(GIVE_WAY_FOR).await;
+        }
     }
 
     /// A witness has seen changes that this leader lacks. If a successor made them, the commit fails, and all is well.
@@ -210,7 +243,9 @@ impl Leadership {
                 seen.push(position);
             }
         };
-        DriveWitnesses::new(lineage_guard, &self.chunks).hear_before_campaign(remember).await
+        Hearing { guard: lineage_guard, chunks: &self.chunks, absences: &self.absences, remember }
+            .hear_enough()
+            .await
     }
 
     /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
@@ -238,7 +273,7 @@ impl Leadership {
     async fn back_up(&self, term: &Arc<Term>, from: u64) -> Response {
         let epoch = term.with_volume(|volume| volume.latest_epoch());
         term.barrier().await?;
-        let lineage_id = self.lineage_guard().lineage_id().await.ok().flatten().ok_or(Error::NotLeader)?;
+        let lineage_id = term.position().lineage.lineage_id;
         let Page { segments, next } = read_page(&self.role, from).await;
         let segments = segments.into_iter().map(Into::into).collect();
         Ok(Reply::Backup(BackupPage { lineage_id, epoch, segments, next }))
@@ -256,6 +291,7 @@ impl Leadership {
     /// Tells the manager where this server is, and whether it leads.
     pub async fn announce(self: Arc<Self>) {
         let (mut changes, mut call_rate) = (self.term.subscribe(), CallRate::new());
+        let mut has_failed = false;
         loop {
             let term = changes.borrow_and_update().clone();
             let usage = term.as_ref().map(|term| term.with_volume(|volume| volume.usage()));
@@ -264,12 +300,25 @@ impl Leadership {
             let server = MetaServer { volume, address: self.address, term: number, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
             let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
-            match (self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await, term) {
-                (Ok(answer), Some(term)) => {
-                    term.is_overfull.store(answer == manager::Response::Overfull, Ordering::Relaxed);
+            let answer = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await;
+            let had_failed = std::mem::replace(&mut has_failed, answer.is_err());
+            match answer {
+                Ok(manager::Response::Refused(reason)) => {
+                    let text = format_args!(
+                        "clients cannot find this server, because the manager refuses it: {reason}"
+                    );
+                    conditions::raise(UNANNOUNCED, conditions::Health::Warning, text);
                 }
-                (Ok(_), None) => {}
-                (Err(error), _) => tracing::debug!(%error, "cannot announce this server to a manager"),
+                Ok(answer) => {
+                    conditions::clear(UNANNOUNCED);
+                    term.inspect(|it| {
+                        it.is_overfull.store(answer == manager::Response::Overfull, Ordering::Relaxed)
+                    });
+                }
+                Err(_) if had_failed => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot announce this server to a manager; still trying")
+                }
             }
             let _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }
@@ -289,6 +338,7 @@ impl Handler<Meta> for Leadership {
                 | Request::KeepForBackup { .. }
                 | Request::FinishRestore
                 | Request::Accept { .. }
+                | Request::AwaitedWitnesses { .. }
                 | Request::Layout(_)
         );
         let is_for_status_page = matches!(request, Request::Paths { .. });
@@ -296,6 +346,11 @@ impl Handler<Meta> for Leadership {
             || is_for_status_page && peer.role == catena_wire::Role::Client
         {
             return Err(Error::NeedsAdmin);
+        }
+        if let Request::AwaitedWitnesses { dismiss } = request {
+            let awaited = self.absences.awaited();
+            self.absences.dismiss(if dismiss { &awaited } else { &[] });
+            return Ok(Reply::Witnesses(awaited.into_iter().map(|it| it.name).collect()));
         }
         if matches!(request, Request::Poll(_)) && self.term.borrow().is_none() {
             let _ = timeout(ELECTION_WAIT, self.term.subscribe().wait_for(Option::is_some)).await;

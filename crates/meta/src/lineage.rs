@@ -17,7 +17,7 @@ use anyhow::{Context, bail, ensure};
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
-use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
+use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response, Status};
 use catena_wire::meta::VolumeId;
 use tokio::time::sleep;
 
@@ -86,6 +86,11 @@ impl LineageGuard<'_> {
     pub async fn era(&self) -> anyhow::Result<Era> {
         let Response::Era(era) = self.ask(&Request::Era).await? else { bail!(UNKNOWN_ANSWER) };
         Ok(era)
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Box<Status>> {
+        let Response::Status(status) = self.ask(&Request::Status).await? else { bail!(UNKNOWN_ANSWER) };
+        Ok(status)
     }
 
     /// Checks that the store was not replaced while this server stood by. Call it after the election, with

@@ -37,23 +37,28 @@ pub const SLACK_BYTES: u64 = 16 << 20;
 
 /// Encoded changes that take effect together.
 #[derive(Debug, Default)]
-pub struct Group(Vec<u8>);
+pub struct Group {
+    encoded: Vec<u8>,
+    /// Whether any of the changes [needs witnesses](crate::drive_witnesses::needs_witnesses).
+    pub needs_witnesses: bool,
+}
 
 impl Group {
     pub fn push(&mut self, change: &Change) {
-        self.0 = postcard::to_extend(change, std::mem::take(&mut self.0)).expect("a vector never fills up");
+        self.encoded =
+            postcard::to_extend(change, std::mem::take(&mut self.encoded)).expect("a vector never fills up");
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.encoded.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.encoded.is_empty()
     }
 
     fn replay(&self, tree: &mut Tree, latest_epoch: &mut Epoch) -> anyhow::Result<()> {
-        let mut rest = self.0.as_slice();
+        let mut rest = self.encoded.as_slice();
         while !rest.is_empty() {
             let change;
             (change, rest) = postcard::take_from_bytes(rest)
@@ -143,6 +148,11 @@ pub async fn read_page(role: &Role, mut from: u64) -> Page {
     }
 }
 
+/// Whether the stored log has reached this revision.
+pub async fn has_reached(role: &Role, revision: u64) -> bool {
+    revision == 0 || role.first_key(key(revision - 1)..key(u64::MAX)).await.is_some()
+}
+
 /// Rebuilds a volume's tree from its log, one segment at a time.
 #[derive(Debug, Default)]
 pub struct Reader {
@@ -208,7 +218,7 @@ impl Reader {
             self.open = Some(Group::default());
         }
         if let Some(group) = &mut self.open {
-            group.0.extend_from_slice(body);
+            group.encoded.extend_from_slice(body);
         }
         if let Some(group) = self.open.take_if(|_| header.closes.is_some()) {
             group.replay(&mut self.tree, &mut self.latest_epoch)?;
@@ -239,7 +249,10 @@ impl Reader {
     /// For a new leader. The log is compacted once it is `slack_bytes` larger than one and a half times the
     /// tree.
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
-        (self.tree, Writer { extent: self.extent, compaction: self.compaction, slack_bytes })
+        (
+            self.tree,
+            Writer { extent: self.extent, compaction: self.compaction, slack_bytes, needs_witnesses: false },
+        )
     }
 }
 
@@ -249,6 +262,7 @@ pub struct Writer {
     extent: Extent,
     compaction: Compaction,
     slack_bytes: u64,
+    needs_witnesses: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,12 +277,22 @@ impl Writer {
     pub fn for_empty_store(era: Era) -> Self {
         let extent = Extent::start_of(era);
         let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, rewritten_bytes: 0 });
-        Self { extent, compaction: Compaction { pass, ..Compaction::default() }, slack_bytes: SLACK_BYTES }
+        Self {
+            extent,
+            compaction: Compaction { pass, ..Compaction::default() },
+            slack_bytes: SLACK_BYTES,
+            needs_witnesses: false,
+        }
     }
 
     /// As [`Reader::revision`], once every batch so far has been committed.
     pub fn revision(&self) -> u64 {
         self.extent.next
+    }
+
+    /// [`Group::needs_witnesses`] of the last group.
+    pub fn needs_witnesses(&self) -> bool {
+        self.needs_witnesses
     }
 
     pub fn stored_bytes(&self) -> u64 {
@@ -289,6 +313,7 @@ impl Writer {
     /// Encodes a group, with the next step of compaction. `tree` must have had `group` applied, and nothing
     /// later.
     pub fn write(&mut self, mut group: Group, tree: &Tree) -> Vec<Batch> {
+        self.needs_witnesses = group.needs_witnesses;
         let mut batch = Batch::default();
         // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
         let trimmed = self.extent.first
@@ -300,7 +325,8 @@ impl Writer {
         let mut batches = Vec::new();
         let count = group.bytes().div_ceil(SEGMENT_BYTES).max(1);
         for position in 0..count {
-            let body = &group.0[position * SEGMENT_BYTES..group.bytes().min((position + 1) * SEGMENT_BYTES)];
+            let body =
+                &group.encoded[position * SEGMENT_BYTES..group.bytes().min((position + 1) * SEGMENT_BYTES)];
             if !batch.has_room_for(1, 2 * SEGMENT_BYTES) {
                 batches.push(std::mem::take(&mut batch));
             }

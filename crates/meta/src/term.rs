@@ -15,13 +15,13 @@ use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
-use catena_types::heartbeat::TermPosition;
 use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp, VolumeId};
 use catena_wire::{CredentialsId, Peer, Scope, runtime};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
 use crate::log::Writer;
 use crate::rollbacks::OwnVolume;
 use crate::tree::Tree;
@@ -32,12 +32,14 @@ use crate::worker;
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
 const REQUESTS_PER_BATCH: usize = 32;
+/// How often the thread that commits looks after the witnesses, while there is nothing to commit.
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A volume and its leader lease, shared by the tasks and threads of one term.
 pub struct Term {
     pub leader: Leader,
     pub chunks: ChunkClient,
-    volume: VolumeId,
+    pub volume: VolumeId,
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
     /// There is something to commit, or the term has ended.
@@ -45,6 +47,12 @@ pub struct Term {
     ended: AtomicBool,
     durable_revision: AtomicU64,
     pub witnesses: Witnesses,
+    pub absences: Arc<Absences>,
+    /// The manager's latest list of drives, until the [`Recorder`] takes it.
+    pub new_fleet: Mutex<Option<Fleet>>,
+    /// The leader's [lapses](Leader::lapses) when the drives last vouched for its log. `None` until they have recorded
+    /// what it has inherited.
+    witnessed: watch::Sender<Option<u64>>,
     began: Moment,
     awaits_witnesses: AtomicBool,
     /// A witness has seen changes that this leader lacks.
@@ -89,6 +97,7 @@ impl Term {
         tree: Tree,
         log: Writer,
         witnesses: Witnesses,
+        absences: Arc<Absences>,
     ) -> Arc<Self> {
         let awaits_witnesses = AtomicBool::new(!leader.saw_predecessor());
         let durable_revision = log.revision().into();
@@ -107,6 +116,9 @@ impl Term {
             ended: AtomicBool::new(false),
             durable_revision,
             witnesses,
+            absences,
+            new_fleet: Mutex::default(),
+            witnessed: watch::Sender::new(None),
             began: Moment::now(),
             awaits_witnesses,
             contradicted: Notify::new(),
@@ -139,6 +151,31 @@ impl Term {
         }
     }
 
+    /// Whether the drives have vouched for this leader's log since it last lapsed.
+    pub fn is_witnessed(&self) -> bool {
+        *self.witnessed.borrow() == Some(self.leader.lapses())
+    }
+
+    pub fn set_witnessed(&self, lapses: u64) {
+        self.witnessed.send_if_modified(|witnessed| witnessed.replace(lapses) != Some(lapses));
+    }
+
+    fn may_answer(&self) -> bool {
+        self.leader.is_valid(Moment::now()) && self.is_witnessed()
+    }
+
+    async fn until_it_may_answer(&self) -> Result<(), Deposed> {
+        let mut witnessed = self.witnessed.subscribe();
+        loop {
+            self.leader.valid().await?;
+            if self.is_witnessed() {
+                return Ok(());
+            }
+            self.changed.notify_one();
+            witnessed.changed().await.map_err(|_| Deposed)?;
+        }
+    }
+
     /// Stops serving at once, because a witness has seen changes that this leader lacks.
     pub fn contradict(&self) {
         self.end();
@@ -150,12 +187,14 @@ impl Term {
     }
 
     /// The thread ends with the term.
-    pub fn start_committing(self: &Arc<Self>, commits: Arc<Histogram>) -> io::Result<()> {
+    pub fn start_committing(self: &Arc<Self>, roster: Roster, commits: Arc<Histogram>) -> io::Result<()> {
         let term = self.clone();
-        std::thread::Builder::new()
-            .name("commit".into())
-            .spawn(move || term.commit_for_ever(&commits))
-            .map(drop)
+        let commit = move || {
+            if term.commit_for_ever(roster, &commits) == Err(Interruption::Contradicted) {
+                term.contradict();
+            }
+        };
+        std::thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
     }
 
     /// Returns when the leader has been deposed.
@@ -208,8 +247,8 @@ impl Term {
             self.serve_inbox();
         }
         let response = answer.await.map_err(|_| Error::NotLeader)?;
-        let leads = self.leader.is_valid(Moment::now())
-            || timeout(VALIDITY_WAIT, self.leader.valid()).await == Ok(Ok(()));
+        let leads =
+            self.may_answer() || timeout(VALIDITY_WAIT, self.until_it_may_answer()).await == Ok(Ok(()));
         if leads { response } else { Err(Error::NotLeader) }
     }
 
@@ -277,32 +316,43 @@ impl Term {
     /// Saves the volume's changes in the store, a group at a time. A reply is held until the changes that it depends on
     /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it. Before that, drives record the
     /// log's position, so that they can show if the store loses the changes.
-    fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<(), Deposed> {
-        let mut drives = self.chunks.position_recorder(self.volume.0);
-        while let Some(batches) = self.next_group() {
+    fn commit_for_ever(self: &Arc<Self>, roster: Roster, commits: &Histogram) -> Result<(), Interruption> {
+        let mut drives = Recorder::new(self, roster);
+        drives.record(Need::before_answering(false))?;
+        loop {
+            let Some((batches, revision, need)) = self.next_group(drives.wants_commit()) else {
+                drives.tend()?;
+                continue;
+            };
             let _timer = commits.time();
             batches
                 .into_iter()
                 .try_for_each(|batch| self.leader.commit_blocking(batch, runtime().handle()))?;
-            self.durable_revision.store(self.state.lock().volume.revision(), Ordering::Relaxed);
-            let LogPosition { lineage, term_id } = self.witnesses.position(self.durable_revision());
-            drives.record(TermPosition { term_id, lineage });
+            self.durable_revision.store(revision, Ordering::Relaxed);
+            drives.record(need)?;
             self.with_volume(Volume::committed);
         }
-        Ok(())
     }
 
-    /// Waits for changes to commit, and seals them. Returns `None` once the term has ended.
-    fn next_group(&self) -> Option<Vec<Batch>> {
+    /// Waits a moment for changes to commit, and seals them. If the witnesses want a commit, it seals even none.
+    fn next_group(&self, is_wanted: bool) -> Option<(Vec<Batch>, u64, Need)> {
         let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |state| !state.volume.wants_commit() && !self.has_ended());
-        (!self.has_ended()).then(|| state.volume.seal())
+        if !is_wanted && !state.volume.wants_commit() {
+            self.changed.wait_for(&mut state, IDLE_INTERVAL);
+        }
+        let volume = &mut state.volume;
+        let batches = (!self.has_ended() && (is_wanted || volume.wants_commit())).then(|| volume.seal())?;
+        Some((
+            batches,
+            volume.revision(),
+            if is_wanted || volume.needs_witnesses() { Need::Record } else { Need::Nothing },
+        ))
     }
 
-    /// There are no ticks while the store is unreachable, so that no session expires because the volume has
+    /// There are no ticks while the leader may not answer, so that no session expires because the volume has
     /// no leader.
     async fn tick_for_ever(self: &Arc<Self>) {
-        while self.leader.valid().await.is_ok() {
+        while self.until_it_may_answer().await.is_ok() {
             self.with_volume(|volume| {
                 if self.leader.is_outbid() {
                     volume.postpone_expiry(Moment::now());

@@ -207,6 +207,7 @@ fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: 
     server.overfull_volumes.lock().clone_from(&grant.overfull_volumes);
     for (_, target) in targets {
         target.apply(grant, asked + grant.lease);
+        target.positions.note_grant(asked);
     }
     *server.lease_until.lock() = asked + grant.lease;
     server.metrics.heartbeats.record(Moment::now() - asked);

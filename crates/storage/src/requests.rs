@@ -7,10 +7,10 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Loan, Part, Pinned, Reader};
-use catena_types::heartbeat::{BayInfo, TermPosition};
+use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, Checks, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
-use catena_wire::storage::{Data, MAX_LISTED, Positions, Read, Request, Response, Route};
+use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Peer, Role};
 use parking_lot::FairMutex;
 
@@ -46,17 +46,12 @@ impl LaneHandler for Server {
             // `read` has already freed the lent pages, when it saw these bytes arrive.
             Request::Ack => Ok(()),
             Request::ReadStored(read) if role == Role::Server => self.read_stored(lane, &read),
-            Request::RecordPosition { volume, position } if role == Role::Server => {
-                if self.record_position(volume, position) {
-                    lane.send(&Response::PositionRecorded)
-                } else {
-                    self.refuse(lane, Refusal::Unavailable)
-                }
+            Request::RecordPosition { volume, position, target, is_latest } if role == Role::Server => {
+                lane.send(&self.record_position(volume, position, target, is_latest))
             }
-            Request::Positions(volume) if role == Role::Server => {
-                let is_complete = self.bays.unusable().is_empty();
-                let terms = self.targets().flat_map(|(_, target)| target.positions.of(volume)).collect();
-                lane.send(&Response::Positions(Positions { terms, is_complete }))
+            Request::Positions(volume) if role == Role::Server => lane.send(&self.positions(volume)),
+            Request::DrivePositions { volume, target } if role == Role::Server => {
+                lane.send(&self.drive_positions(volume, target))
             }
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_peer_data(lane),
@@ -87,6 +82,7 @@ impl LaneHandler for Server {
             | Request::ReadStored(_)
             | Request::RecordPosition { .. }
             | Request::Positions(_)
+            | Request::DrivePositions { .. }
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => self.refuse(lane, Refusal::Forbidden),
@@ -98,14 +94,6 @@ impl LaneHandler for Server {
 impl Server {
     fn route(&self, route: Route) -> Option<Arc<ReplicaHandle>> {
         self.find(route.target, route.chain, route.version)
-    }
-
-    /// Uses the first drive that is not busy with another position. Returns whether one has recorded it.
-    fn record_position(&self, volume: u16, position: TermPosition) -> bool {
-        let targets = Vec::from_iter(self.targets().map(|(_, it)| it).filter(|it| !it.has_failed()));
-        [Duration::ZERO, CHECK_INTERVAL].into_iter().any(|patience| {
-            targets.iter().any(|target| target.positions.record(&target.drive, volume, position, patience))
-        })
     }
 
     fn admit_reader<'a>(&'a self, target: &'a Target, sender: &Peer) -> Result<Admitted<'a>, Refusal> {

@@ -52,6 +52,8 @@ pub enum Feature {
     /// The manager records rollbacks, and meta when each file was last written, so that bytes which may be old give an
     /// error. An earlier client would read them.
     Doubts,
+    /// Meta stores which drives witness its log. An earlier release would record its positions on others.
+    NamedWitnesses,
 }
 
 impl Feature {
@@ -65,6 +67,7 @@ impl Feature {
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
+            Self::NamedWitnesses => FormatLevel(5),
         }
     }
 }

@@ -186,6 +186,30 @@ bugs! {
     ShortChunkPadded,
     /// A chunk that has grown again after a cut still counts as only cut.
     RegrowthUnrecorded,
+    /// Meta releases a change without its witnesses once it has waited for a while.
+    WitnessesGivenUpOn,
+    /// Meta releases a change when one witness too few has recorded it.
+    TooFewWitnessesRecord,
+    /// Meta leads after a restart of its store when it has heard one witness too few.
+    TooFewWitnessesHeard,
+    /// New witnesses take over before the former ones have recorded that.
+    FormerWitnessesNotTold,
+    /// The former witnesses are let go with a position from before the change.
+    WitnessesChangedWithoutCommit,
+    /// A witness that is down counts as one that can never return.
+    AbsentWitnessTakenForGone,
+    /// A new leader answers from a change that its predecessor's witnesses never had.
+    InheritedChangeUnwitnessed,
+    /// A leader that was frozen answers again without asking the witnesses.
+    LapseIgnored,
+    /// Such a leader replaces the witnesses that it cannot hear.
+    UnheardWitnessesReplaced,
+    /// Two witnesses that were absent vouch for the store without the third.
+    AbsentWitnessVouches,
+    /// A dead witness is not replaced.
+    SilentWitnessKept,
+    /// Witnesses are chosen without regard to failure domains.
+    WitnessesShareADomain,
     /// The collector frees a chunk that a snapshot needs.
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
@@ -195,6 +219,22 @@ bugs! {
 impl Bug {
     /// Those that the checks of snapshots on a real cluster must catch.
     pub const FOR_CHAOS: &[Self] = &[Self::SnapshotChunkFreed, Self::FrozenChunkPatched];
+
+    /// Those that the simulation of meta's witnesses must catch, and `catena-sim` need not.
+    pub const FOR_WITNESS_SIMULATION: &[Self] = &[
+        Self::WitnessesGivenUpOn,
+        Self::TooFewWitnessesRecord,
+        Self::TooFewWitnessesHeard,
+        Self::FormerWitnessesNotTold,
+        Self::WitnessesChangedWithoutCommit,
+        Self::AbsentWitnessTakenForGone,
+        Self::InheritedChangeUnwitnessed,
+        Self::LapseIgnored,
+        Self::AbsentWitnessVouches,
+        Self::UnheardWitnessesReplaced,
+        Self::SilentWitnessKept,
+        Self::WitnessesShareADomain,
+    ];
 
     /// Those that `catena-sim` must catch in its seeds with an outage.
     pub const FOR_OUTAGES: &[Self] = &[

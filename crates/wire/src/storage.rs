@@ -1,6 +1,7 @@
 //! The messages on a lane to a storage server: a [`Request`], then its [`Response`].
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use catena_types::heartbeat::{BayInfo, TermPosition};
 use catena_types::{
@@ -87,16 +88,28 @@ pub enum Request {
     /// version. With no `cached_version` it gets the staged version. Answered with `Data`, in which a block that is
     /// corrupt there fails its checksum, or with `Refused`.
     ReadStored(Read),
-    /// From servers only. Saves the position of a volume's log on any one drive. Answered with `PositionRecorded` once
-    /// that is durable, or with `Refused`.
+    /// From servers only. Saves the position of a volume's log on one drive. Answered with that drive's `Positions` once
+    /// the new one is durable, or with `Refused`.
     RecordPosition {
         /// The volume's number.
         volume: u16,
         /// What its leader has made durable in its store.
         position: TermPosition,
+        /// Without it, as in the previous release, any drive will do, and the answer is `PositionRecorded`.
+        target: Option<TargetId>,
+        /// The witnesses have vouched for the sender's log, so the position covers whatever this drive missed.
+        #[serde(default)]
+        is_latest: bool,
     },
     /// From servers only. Asks what the drives have recorded for this volume. Answered with `Positions`.
     Positions(u16),
+    /// As `Positions`, for one drive. Refused if that drive is not open.
+    DrivePositions {
+        /// The volume's number.
+        volume: u16,
+        /// The drive.
+        target: TargetId,
+    },
 }
 
 /// A request for a range of one chunk.
@@ -143,21 +156,27 @@ pub enum Response {
     Inspected(Inspection),
     /// The drive that was added or removed, if there was one; or why that was refused.
     Bay(Result<Option<BayInfo>, String>),
-    /// Answers `RecordPosition`.
+    /// Answers a `RecordPosition` that names no drive.
     PositionRecorded,
-    /// Answers `Positions`.
+    /// Answers `Positions`, `DrivePositions` and `RecordPosition`.
     Positions(Positions),
 }
 
-/// How many servers, at the least, record each position of a volume's log, so that one of them may be lost.
+/// How many servers, at the least, record each position of a volume that has yet to name its witnesses.
 pub const WITNESSES: usize = 2;
+
+/// A witness is *absent* once the manager has not heard its server for this long. The server can tell that itself.
+pub const ABSENT_AFTER: Duration = Duration::from_secs(5);
+/// A meta leader relies on an absence for this long after it asked the manager.
+pub const ABSENCE_HOLDS_FOR: Duration = Duration::from_millis(1500);
 
 /// What one server's drives have recorded of one volume's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Positions {
     /// The last position of each recent term, on each drive.
     pub terms: Vec<TermPosition>,
-    /// False if one of the server's drives is not open.
+    /// For a server, false if one of its drives is not open. For one drive, false if it has been [absent](ABSENT_AFTER)
+    /// since it last had the latest position, so that a leader may have gone on without it.
     pub is_complete: bool,
 }
 
@@ -256,7 +275,9 @@ impl Request {
             }
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessOverloaded { read, .. } | Self::ReadStored(read) => Some(read.route),
-            Self::Ack | Self::RecordPosition { .. } | Self::Positions(_) => None,
+            Self::Ack | Self::RecordPosition { .. } | Self::Positions(_) | Self::DrivePositions { .. } => {
+                None
+            }
             Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }

@@ -80,7 +80,7 @@ async fn talk(connection: Option<Connection>, input: &[u8]) {
             // Volume 0 is being served, and would rightly stop.
             let volume = u16::from(volume) + 1;
             let requests =
-                [storage::Request::RecordPosition { volume, position }, storage::Request::Positions(volume)];
+                [storage::Request::RecordPosition { volume, position, target: None, is_latest: true }, storage::Request::Positions(volume)];
             endpoint = &CLUSTER.server;
             (2, depths[2], requests.into_iter().flat_map(on_lane).collect(), None)
         }

@@ -93,6 +93,7 @@ mod planted {
             .filter(|bug| !Bug::FOR_MODEL_TESTS.contains(bug))
             .filter(|bug| !Bug::FOR_DOUBTS.contains(bug))
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
+            .filter(|bug| !Bug::FOR_WITNESS_SIMULATION.contains(bug))
         {
             let first = match bug {
                 _ if Bug::FOR_OUTAGES.contains(&bug) => FIRST_OUTAGE_SEED,

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::{ChunkClient, Deadline};
 use catena_types::*;
-use catena_wire::encoding::DecodeError;
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 use catena_wire::{Credentials, Endpoint, Handler, Lane, LaneHandler, Listener, Peer, Server};
@@ -200,12 +199,13 @@ impl LaneHandler for Node {
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
             // As the previous release does.
-            Request::Positions(_) => Err(DecodeError::Unsupported(String::new()).into()),
+            Request::RecordPosition { .. } => lane.send(&Response::PositionRecorded),
             Request::Peer
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
-            | Request::RecordPosition { .. }
+            | Request::Positions(_)
+            | Request::DrivePositions { .. }
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {

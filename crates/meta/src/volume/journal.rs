@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use catena_types::InodeId;
 
 use super::Output;
+use crate::drive_witnesses::needs_witnesses;
 use crate::log::Group;
 use crate::tree::{Change, Record, Snapshot, Tree, digest};
 
@@ -41,6 +42,7 @@ impl Journal {
     /// Adds a change to the open group. Call this before the change is applied to `tree`.
     pub fn record(&mut self, change: &Change, tree: &Tree) {
         self.group.push(change);
+        self.group.needs_witnesses |= needs_witnesses(change, tree);
         match *change {
             Change::Inode { inode, .. }
             | Change::Layout { inode, .. }

@@ -333,6 +333,7 @@ impl Volume {
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
+            | Request::AwaitedWitnesses { .. }
             | Request::JoinAsWitness { .. }
             | Request::CallAsWitness(_)
             | Request::Relay { .. }
@@ -410,6 +411,11 @@ impl Volume {
     /// The log's revision, counting the last group that was sealed.
     pub fn revision(&self) -> u64 {
         self.log.revision()
+    }
+
+    /// Whether drives must record the last group that was sealed, before it counts as committed.
+    pub fn needs_witnesses(&self) -> bool {
+        self.log.needs_witnesses()
     }
 
     /// Whether a session from an earlier term has yet to join this leader, or to expire.

@@ -204,6 +204,11 @@ pub enum Request {
         /// Every other chunk in those doubts is accepted too.
         closes_doubts: bool,
     },
+    /// Asks which witnesses this server waits for. Admins only. Answered by `Witnesses`, by standbys too.
+    AwaitedWitnesses {
+        /// The server then goes on without them.
+        dismiss: bool,
+    },
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -1069,6 +1074,8 @@ pub enum Reply {
     StillMapped,
     /// Answers [`Request::Judge`].
     Verdict(Verdict),
+    /// Answers [`Request::AwaitedWitnesses`], with the drives' names.
+    Witnesses(Vec<String>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
