@@ -40,3 +40,5 @@ With five witnesses the same rule would make every restart of a large cluster wa
 
 - Below format level 5 nothing is stored, since the previous release would record elsewhere. A server then still asks every storage server, and waits only for those that are up or that chains wait for.
 - A leader that reaches etcd but not its witnesses used to carry on. It now resigns if the manager hears those servers and there is a standby.
+- Many tests of clients freeze every storage server to hold a write in flight, and expect meta to commit meanwhile. Eight of the first hundred library tests hung. No safe rule allows that:
+  witnesses that were all absent cannot tell it from a power cut. So those suites start meta with the hidden flag `--unsafe-skip-silent-witnesses`. Labs, chaos and the tests of outages do not.

@@ -1,5 +1,6 @@
 """Runs each test that takes the `lab` fixture in a sandbox of its own. See README.md."""
 
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,6 +10,19 @@ from harness import Lab, sandbox
 
 DEFAULT_TIME_LIMIT_SECONDS = 240
 LOG_LINES = 15
+# These take every storage server away to hold a write in flight, and need meta to go on meanwhile.
+SKIP_SILENT_WITNESSES = {
+    "test_chain_recovery",
+    "test_client_stalls",
+    "test_mapped_stores",
+    "test_mount_hangs",
+    "test_mount_recovery",
+    "test_posix_gaps",
+    "test_shared_files_under_faults",
+    "test_stale_kernel_state",
+    "test_stalled_calls",
+    "test_write_guarantees",
+}
 
 
 @pytest.fixture
@@ -34,8 +48,14 @@ def pytest_pyfunc_call(pyfuncitem):
     arguments = {name: pyfuncitem.funcargs[name] for name in pyfuncitem._fixtureinfo.argnames}
     limit = pyfuncitem.get_closest_marker("time_limit")
     seconds = limit.args[0] if limit else DEFAULT_TIME_LIMIT_SECONDS
+
+    def run() -> None:
+        if pyfuncitem.path.stem in SKIP_SILENT_WITNESSES:
+            os.environ["CATENA_UNSAFE_SKIP_SILENT_WITNESSES"] = "true"
+        pyfuncitem.obj(**arguments)
+
     try:
-        sandbox.run(lambda: pyfuncitem.obj(**arguments), lab.scratch, seconds)
+        sandbox.run(run, lab.scratch, seconds)
     except Exception:
         for log in sorted(lab.directory.glob("log/*")):
             lines = log.read_text(errors="replace").splitlines()[-LOG_LINES:]

@@ -52,7 +52,7 @@ pub struct Leadership {
     signer: PositionSigner,
     /// Where this server's last term ended, as it is a witness too, and what the drives have had since.
     seen: Mutex<Vec<LogPosition>>,
-    absences: Arc<Absences>,
+    pub absences: Arc<Absences>,
     gave_way_at: Mutex<Option<Instant>>,
     is_new_process: AtomicBool,
     was_answered: AtomicBool,

@@ -33,6 +33,7 @@ mod worker;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::ensure;
 use catena_chunk_client::ChunkClient;
@@ -91,6 +92,12 @@ pub struct Config {
     #[arg(long, value_name = "MIB", default_value_t = (Settings::default().store_bytes >> 20) as u32)]
     pub store_mib: u32,
 
+    /// For tests only: release changes without the witnesses that have not answered for half a second
+    // Lets a test freeze every storage server, to hold a write in flight while meta goes on. Off because an old copy of
+    // the store can then be served. Never turn it on elsewhere. See journal/named-witnesses.md.
+    #[arg(long, hide = true, env = "CATENA_UNSAFE_SKIP_SILENT_WITNESSES")]
+    pub unsafe_skip_silent_witnesses: bool,
+
     #[command(flatten)]
     pub monitor: catena_monitor::Config,
 }
@@ -114,6 +121,10 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let (credentials, role) = (endpoint.credentials.clone(), role(&store, settings.volume));
         let leadership =
             Arc::new(Leadership::new(listener.address(), credentials.clone(), role, chunks, settings));
+        if config.unsafe_skip_silent_witnesses {
+            tracing::warn!("silent witnesses are skipped, so an old copy of the store can be served; this is for tests only");
+            leadership.absences.skips_silent.store(true, Ordering::Relaxed);
+        }
         let measured = leadership.clone();
         let identity = Identity { role: "meta", credentials, etcd_certificate: config.store.certificate() };
         config.monitor.serve(identity, move |encoder| measured.measure(encoder))?;

@@ -32,7 +32,9 @@ impl Cluster {
         Self::with(Options { etcd: true, drives: Some(1), ..Options::default() })
     }
 
-    pub fn with(options: Options) -> Self {
+    pub fn with(mut options: Options) -> Self {
+        // Many tests freeze every storage server to hold a write in flight, and need meta to go on meanwhile.
+        options.flags.push("meta=--unsafe-skip-silent-witnesses".parse().unwrap());
         Self(ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &Options { mounts: Some(0), ..options }).unwrap())
     }
 

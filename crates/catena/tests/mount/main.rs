@@ -32,7 +32,9 @@ const MIB: usize = 1 << 20;
 
 /// A small cluster, and one file name as each of its two mounts spells it.
 fn lab() -> (ScratchLab, PathBuf, PathBuf) {
-    let options = Options { servers: Some(3), drives: Some(1), ..Options::default() };
+    // Some tests freeze every storage server to hold a write in flight, and need meta to go on meanwhile.
+    let flags = vec!["meta=--unsafe-skip-silent-witnesses".parse().unwrap()];
+    let options = Options { servers: Some(3), drives: Some(1), flags, ..Options::default() };
     let lab = ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap();
     let [here, there] = [0, 1].map(|index| lab.directory().mount(index).join("file"));
     (lab, here, there)

@@ -1,6 +1,7 @@
 //! Tells the operator which witnesses this server waits for, and takes the order to go on without them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use catena_types::TargetId;
@@ -17,13 +18,15 @@ const DISMISSAL_LASTS: Duration = Duration::from_secs(30);
 /// The witnesses that one meta server lacks, whether it leads or stands by.
 pub struct Absences {
     volume: VolumeId,
+    /// See [`crate::Config::unsafe_skip_silent_witnesses`].
+    pub skips_silent: AtomicBool,
     awaited: Mutex<Vec<Witness>>,
     dismissed_at: Mutex<BTreeMap<TargetId, Instant>>,
 }
 
 impl Absences {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, awaited: Mutex::default(), dismissed_at: Mutex::default() }
+        Self { volume, skips_silent: false.into(), awaited: Mutex::default(), dismissed_at: Mutex::default() }
     }
 
     /// Replaces the list of awaited witnesses. `stops_reads` says whether all calls wait for them, or only changes.

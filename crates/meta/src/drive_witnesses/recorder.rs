@@ -1,6 +1,7 @@
 //! Carries out a [`Tracker`]'s decisions with the drives, the store and the manager.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::WitnessCalls;
@@ -115,6 +116,9 @@ impl<'a> Recorder<'a> {
         }
         if must_save && (self.is_stored || term.chunks.format_level().allows(Feature::NamedWitnesses)) {
             self.save()?;
+        }
+        if term.absences.skips_silent.load(Ordering::Relaxed) {
+            self.tracker.skip_silent();
         }
         term.absences.report(self.tracker.awaited(), !term.is_witnessed());
         Ok(())

@@ -139,6 +139,17 @@ impl Tracker {
             || Bug::WitnessesGivenUpOn.is_on() && self.now - began >= PROBE_INTERVAL
     }
 
+    /// Ends the round if only witnesses that are long overdue hold it up. This breaks the first invariant, for tests.
+    pub fn skip_silent(&mut self) {
+        let Some((round, ..)) = self.wanted else { return };
+        let is_overdue =
+            |it| self.progress_of(it).owes_since.is_some_and(|since| self.now - since >= PROBE_INTERVAL);
+        let current = &self.roster.current;
+        if !current.is_empty() && current.iter().all(|it| self.has_answered(it, round) || is_overdue(it)) {
+            self.wanted = None;
+        }
+    }
+
     /// Whether a change of witnesses waits for a commit, which may be empty.
     pub fn wants_commit(&self) -> bool {
         !self.roster.former.is_empty() && self.handover_round.is_none()
