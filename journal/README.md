@@ -217,6 +217,8 @@ that earlier entries use. These recur everywhere:
 | [The last check](last-check.md) | An independent test of the promises, which found two wrong answers |
 | [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
+| [The test pool](test-pool.md) | Building first, and giving each test cores of its own |
+| [Starting 3,000 clients](fleet-start.md) | Four loops in which overload made more load |
 | [The processor time of `make test`](test-time.md) | Where the time goes, and which compiler settings reduce it |
 | [Subdirectories, containers and the package](containers-and-package.md) | Mounting a directory by its inode, and what installing a package may restart |
 | [Bugs found](bugs-found.md) | Each bug with its cause, its fix and its regression test |

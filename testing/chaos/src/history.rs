@@ -243,9 +243,6 @@ pub struct Timeline {
     /// The attempts to upgrade each mount that failed because its calls in flight did not finish.
     #[serde(default)]
     pub refused_upgrades: Vec<(u16, Range<Time>)>,
-    /// When each mount may have run the previous release, which promises less.
-    #[serde(default)]
-    pub old_mounts: Vec<(u16, Range<Time>)>,
     /// When everything was killed.
     pub crash: Time,
     /// Every action, for people.
@@ -397,12 +394,6 @@ impl Timeline {
     /// The hits that excuse an error, a lost lock or a lost write. A short silence excuses only waiting.
     pub fn losses_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
         self.hits_during(host, from, until).filter(|hit| hit.may_cost_session())
-    }
-
-    /// Whether the call's mount may have run the previous release during the call.
-    pub fn was_old_during(&self, call: &Call) -> bool {
-        let overlaps = |time: &Range<Time>| time.start <= call.end && call.start <= time.end;
-        self.old_mounts.iter().any(|(host, time)| *host == call.host && overlaps(time))
     }
 
     pub fn crashes_of(&self, host: u16) -> impl Iterator<Item = &ProcessCrash> {

@@ -13,7 +13,7 @@ use catena_lab::{Kind, Lab, Node, Options};
 
 use crate::earlier_files::EarlierFiles;
 use crate::faults::FAILOVER;
-use crate::history::{History, NEVER, Timeline, now};
+use crate::history::{History, Timeline, now};
 use crate::python::{FIRST_PYTHON_HOST, PythonHosts};
 use crate::recorder::Script;
 use crate::report::{Report, seconds};
@@ -50,8 +50,7 @@ pub fn upgrade(config: &UpgradeConfig, binary: &Path) -> Result<()> {
     let options = Options { etcd: true, servers, mounts, cache_mib: Some(64), ..Options::default() };
     let lab = Lab::create(&config.directory, &old, &options)?;
     lab.up()?;
-    let old_mounts = (0..config.mounts).map(|mount| (mount, 0..NEVER)).collect();
-    let timeline = Timeline { old_mounts, ..Timeline::default() };
+    let timeline = Timeline::default();
     let outcome = EarlierFiles::create(&lab, &old).and_then(|files| {
         let round = lab.directory().root().join("round");
         fs::create_dir(&round)?;
@@ -69,7 +68,6 @@ pub fn upgrade(config: &UpgradeConfig, binary: &Path) -> Result<()> {
 fn play(config: &UpgradeConfig, directory: &Path, rollout: &mut Rollout<'_>) -> Result<Report> {
     let roots = rollout.lab.mounts().iter().map(|mount| mount.join("upgrade")).collect();
     let script = Script::new(roots, config.mounts, rand::random(), &config.load);
-    let script = Script { has_old_mounts: true, ..script };
     let length = Duration::from_secs(config.seconds);
     let round = Round { binary: rollout.new, directory, script, length, gibps: config.load.gibps };
     round.play(rollout)?;
@@ -130,15 +128,7 @@ impl Stage for Rollout<'_> {
 impl Rollout<'_> {
     fn step(&mut self, verb: &str, node: Node, binary: &Path) -> Result<()> {
         self.begin(format!("{verb} {}", node.kind.name()), format!("{verb} {node}"));
-        let old_mounts = &mut self.timeline.old_mounts;
-        if node.kind == Kind::Mount && binary == self.old {
-            old_mounts.push((node.index, now()..NEVER));
-        }
         self.lab.upgrade(node, binary).with_context(|| format!("cannot {verb} {node}"))?;
-        if binary != self.old {
-            let own = old_mounts.iter_mut().filter(|(mount, _)| Kind::Mount.node(*mount) == node);
-            own.for_each(|(_, time)| time.end = time.end.min(now()));
-        }
         // Upgrading a mount takes only a moment, and each mix of releases should see some calls.
         sleep(Duration::from_millis(300));
         self.lab.plan().all_nodes().into_iter().try_for_each(|node| self.lab.check_alive(node))

@@ -14,10 +14,11 @@ use super::record::{ChainRecord, Membership};
 
 impl Planner {
     pub(super) fn has_lost_blocks(&self, chain: &ChainRecord) -> bool {
-        chain.members.iter().map(|membership| &self.fleet.targets[&membership.target].report).any(|report| {
-            // The previous release does not say in which chains.
-            report.lost_chains.contains(&chain.id) || report.has_lost_blocks && report.lost_chains.is_empty()
-        })
+        chain
+            .members
+            .iter()
+            .map(|membership| &self.fleet.targets[&membership.target].report)
+            .any(|report| report.lost_chains.contains(&chain.id))
     }
 
     /// Whether the only member keeps its heirs until another replica is up. It could settle no damaged orphan without that

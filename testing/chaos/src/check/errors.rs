@@ -136,14 +136,13 @@ fn may_lose_leader_too(history: &History, time: Time) -> bool {
 }
 
 /// The host of each descriptor that was opened to append, and a time during which meta knew of it. A new meta leader may
-/// not know of an appender that has been silent, and the previous release does not tell meta.
+/// not know of an appender that has been silent.
 fn healthy_appenders(history: &History, path: &str) -> Vec<(u16, Range<Time>)> {
     let is_appender = |call: &Call| history.mode(call).is_some_and(|mode| mode.access == Access::Append);
     let mut times = HashMap::new();
     for call in history.calls.iter().filter(|call| call.path == path && is_appender(call)) {
         if let Some(open) = call.handle.and_then(|handle| history.call(handle))
             && !was_struck(history, call)
-            && history.timeline.old_mounts.is_empty()
         {
             let (_, time) = times.entry(open.id).or_insert((call.host, open.end..call.start));
             time.end = time.end.max(call.start);

@@ -52,9 +52,6 @@ pub struct Script {
     pub seed: u64,
     pub workloads: Vec<String>,
     pub has_twins: bool,
-    /// Some mounts may run the previous release.
-    #[serde(default)]
-    pub has_old_mounts: bool,
     /// None where the recorder may not manage the cluster, or the cluster may be too old for snapshots.
     pub operator: Option<Operator>,
 }
@@ -62,7 +59,7 @@ pub struct Script {
 impl Script {
     pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
         let (workloads, has_twins) = (load.workloads.clone(), load.python.is_some());
-        Self { roots, spared, seed, workloads, has_twins, has_old_mounts: false, operator: None }
+        Self { roots, spared, seed, workloads, has_twins, operator: None }
     }
 
     pub fn chosen(&self) -> Vec<&'static Workload> {

@@ -5,9 +5,6 @@
 //! store must not undo a neighbour's in the same page. Some mappings are never refreshed by an `open`. They are excused
 //! only while their own host is hit, since nothing runs there that could drop a page. In [`CONTESTED`] all mounts store
 //! to the same words. One file is watched with plain reads, which the mount's cache answers.
-//!
-//! During an upgrade, a mount of the previous release is held to that release's promises. Its kept mappings may lag by
-//! [`MAX_OLD_LAG`], and it may drop a store to a word that another host stores to, so nobody stores to [`CONTESTED`].
 
 use std::ops::Range;
 
@@ -34,8 +31,6 @@ const FILES: [(&str, Mapped, Mapped); 5] = [
 const PAGE: u64 = 4096;
 /// A mount that has been frozen needs a moment to notice that its lease has ended.
 const WAKE_UP_TIME: Time = 2 * SECOND;
-/// The previous release's documents say a little over a second. Dropping a page can also wait for a stalled read.
-const MAX_OLD_LAG: Time = 10 * SECOND;
 /// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's
 /// pause, after another host has been given the file.
 const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
@@ -43,9 +38,6 @@ const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..2
 fn start(recorder: &'static Recorder) -> Outcome {
     for (index, (path, changed, watched)) in (0..).zip(FILES) {
         recorder.open(0, path, plain(Access::Create))?.truncate(2 * CHUNK)?;
-        if path == CONTESTED && recorder.script().has_old_mounts {
-            continue;
-        }
         // A host that writes gives up its cached lease, and would then have nothing to go stale when it is
         // hit.
         for host in recorder.mounts().filter(|host| changed != Mapped::No || recorder.spared().contains(host))
@@ -128,6 +120,5 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
 fn earliest(history: &History, look: &Call) -> Time {
     let hits = history.timeline.hits_during(look.host, history.opened(look), look.end);
     let hits = hits.filter(|hit| hit.killed || hit.until.saturating_add(WAKE_UP_TIME) >= look.start);
-    let lag = if history.timeline.was_old_during(look) { MAX_OLD_LAG } else { 0 };
-    hits.map(|hit| hit.from).fold(look.start.saturating_sub(lag), Time::min)
+    hits.map(|hit| hit.from).fold(look.start, Time::min)
 }
