@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from harness import (
     CHUNK,
     MIB,
@@ -228,6 +229,62 @@ def test_the_doubt_ends_when_the_newer_copies_return(lab: Lab) -> None:
     expect(eventually(lambda: not has_doubts(lab)), "the warning stays")
 
 
+def restore_the_table(lab: Lab, meanwhile: Callable[[], object], *options: str) -> None:
+    manager = [word for flag in ["--store", "--listen"] for word in [flag, lab.flag("manager-0", flag)]]
+    lab.do("wipe", "manager-0")
+    meanwhile()
+    source = ["--from", lab.scratch / "backup", "--credentials", lab.credentials("server")]
+    lab.catena("restore", "table", *source, *manager, *options)
+    lab.do("start", "manager-0")
+
+
+def test_a_table_that_is_restored_without_the_newer_copies_serves_nothing_old(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    for name in "file", "untouched":
+        write_file(lab.path(0, name), OLD)
+    lab.admin("backup", "--to", lab.scratch / "backup")
+    time.sleep(4)  # Nothing shows when the drive has recorded how far the volume's log has come.
+    lab.kill("storage-0")
+    write_file(lab.path(0, "file"), NEW, 0)
+
+    def destroy_the_others() -> None:
+        lab.each("wipe", *OTHERS)
+        for server in lab.servers():
+            lab.do("start", server, check=False)
+
+    restore_the_table(lab, destroy_the_others, "--without", ",".join(OTHERS))
+    assert lab.becomes_healthy()
+    expect_error(lab.path(1, "file"))
+    expect_contents(lab.path(1, "untouched"), OLD)
+
+    restore_the_table(lab, lambda: None, "--without", ",".join(OTHERS))
+    assert lab.becomes_healthy()
+    expect_error(lab.path(1, "file"))
+    expect(listed(lab, "in_doubt") == {"/file"}, "a second restore has changed what is in doubt")
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+def test_files_from_the_previous_release_are_in_doubt_only_if_they_were_written_since(lab: Lab) -> None:
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    lab.up(cache_mib=0)
+    for name in "file", "sparse":
+        write_file(lab.path(0, name), OLD)
+    os.truncate(lab.path(0, "sparse"), MIB)
+    for node in ["manager-0", *lab.servers(), "meta-0", "mount-0", "mount-1"]:
+        lab.do("upgrade", node, "--binary", new)
+    lab.binary = new
+    wait_until(lambda: lab.admin("upgrade finalise", check=False).status == 0, "it is finalised", 60)
+    assert lab.becomes_healthy()
+    lose(lab, lambda: write_file(lab.path(0, "file"), NEW, 0))
+    expect_error(lab.path(1, "file"))
+    expect_contents(lab.path(1, "sparse"), OLD.ljust(MIB, b"\0"))
+
+
+def do_all_chains_wait(lab: Lab) -> bool:
+    status = lab.status()
+    return bool(status) and len(status["unproven"]) == status["chains"]["total"]
+
+
 def lose_writes_on_the_only_drive_that_returns(lab: Lab, *rolled_back: str) -> None:
     lab.up(cache_mib=0)
     for name in "untouched", "overwritten", "appended":
@@ -245,12 +302,7 @@ def lose_writes_on_the_only_drive_that_returns(lab: Lab, *rolled_back: str) -> N
     lab.roll_back(*rolled_back)
     lab.each("wipe", *OTHERS)
     lab.each("start", "manager-0", *lab.servers())
-
-    def do_all_chains_wait() -> bool:
-        status = lab.status()
-        return bool(status) and len(status["unproven"]) == status["chains"]["total"]
-
-    wait_until(do_all_chains_wait, "every chain waits", 60)
+    wait_until(lambda: do_all_chains_wait(lab), "every chain waits", 60)
 
 
 def test_a_drive_that_is_known_to_be_an_old_copy_serves_only_what_is_older_still(lab: Lab) -> None:
@@ -276,6 +328,27 @@ def test_a_short_chunk_gives_an_error_although_its_drive_was_called_current(lab:
     expect(is_io_error(attempt(write_file, here, b"C", len(OLD + LOST))), "an append follows the lost bytes")
     expect_error(there, len(OLD), len(LOST))
     expect(listed(lab, "missing") == {"/appended"}, "fsck does not say that bytes are missing")
+
+
+def test_files_are_in_doubt_once_a_drive_shows_that_the_trusted_ones_had_lost_writes(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, OLD)
+    lab.copy_disks("manager-0", *OTHERS)
+    for _ in range(2):  # Staging the second write makes the first one's commit durable.
+        write_file(here, NEW, 0)
+    lab.signal(signal.SIGSTOP, "manager-0")
+    lab.power_cut(*lab.servers())
+    lab.kill("manager-0")
+    lab.roll_back("manager-0", *OTHERS)
+    lab.each("start", "manager-0", *OTHERS)
+    wait_until(lambda: do_all_chains_wait(lab), "every chain waits", 60)
+    lab.admin("trust", "--drives-are-current")
+    write_file(here, b"C", 0)
+    assert read_file(there) == b"C" + OLD[1:]
+    lab.do("start", "storage-0")
+    expect(eventually(lambda: is_io_error(attempt(read_file, there)), 60), "the old bytes are still served")
+    expect(listed(lab, "in_doubt") == {"/file"}, "fsck does not list the file")
 
 
 def test_chunks_that_are_short_for_a_good_reason_read_as_zeros(lab: Lab) -> None:

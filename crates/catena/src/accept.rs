@@ -52,6 +52,9 @@ pub fn run(options: &Options) -> Result<()> {
     let status = cluster.status().unwrap_or_default();
     let lines = Vec::from_iter(files.iter().map(|file| fsck::describe(file, &status)));
     let mut text = match (files.is_empty(), is_ordered) {
+        (true, false) if !report.doubts_noticed.is_empty() => {
+            "No file is in doubt. If the status says otherwise, `catena accept --all` clears it.".into()
+        }
         (true, _) => "No file is in doubt.".into(),
         (false, true) => list("Accepted. These files can be used again, and may have old bytes", lines),
         (false, false) => list("These files may have old bytes, and give EIO there", lines),
