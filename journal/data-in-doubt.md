@@ -32,6 +32,10 @@ A chunk is in doubt if its file may have been written after the copy was last cu
 One number for each file was not enough. A write after the rollback would put the file's untouched chunks in doubt, and a write after a snapshot would put the snapshot in doubt, which is exactly what an operator restores from.
 So a write epoch that begins after either saves the old number first, as a *milestone*. Our first plan was to scan the volume at each rollback and mark the files. The milestones make that unnecessary: a rollback is one row for each chain.
 
+Time alone was too coarse, as an existing test showed: a drive's own record lags by up to 2 s, so a file that was synced just before the drive's image was taken gave `EIO`. The log positions that drives record as witnesses
+have no lag, but a cache that ignores flushes can keep one and lose the data before it. Instead an owner's commit says whether it has only appended. No byte of an *append-only* file was ever written twice,
+so each chunk that has its full length is right, whenever it was written. That covers most checkpoints and datasets.
+
 ## How every reader comes to ask
 
 | Option | |
@@ -79,14 +83,15 @@ The simulation found a case that we had missed, in 2 of its first 150 seeds. Our
 
 ## What it costs
 
-- All of a file's chunks on the chain are in doubt, although a log may have changed only its last. So is a file whose writer held its lease and wrote nothing.
+- If a file is not append-only, all its chunks on the chain are in doubt, although a shared log may have changed only its last. So is a file whose writer held its lease and wrote nothing.
+- Until `catena accept --all`, each read of a recent append-only file's chunk on that chain asks meta.
 - After a restore, a chunk is in doubt even if only bytes that were appended after the backup have been overwritten.
 - Two small changes in meta's log for each new file, in commits that happen anyway. Four to eight more bytes in each write's header.
 
 ## How we know
 
 The simulator's seeds from 4,000,000,000 on lose every current copy, and fail if a member serves without an acknowledged write that no rollback covers.
-Meta's simulation compares the chains with an earlier copy of themselves, and fails if a chunk that differs is called clear, after a rollback or a restore. Together they catch the ten planted bugs in `Bug::FOR_ROLLBACKS` and `Bug::FOR_DOUBTS`.
+Meta's simulation compares the chains with an earlier copy of themselves, and fails if a chunk that differs is called clear, after a rollback or a restore. Together they catch the eleven planted bugs in `Bug::FOR_ROLLBACKS` and `Bug::FOR_DOUBTS`.
 `testing/regressions/test_older_copies.py` has the cases on a real cluster.
 
 `Tree::written_until` answers "has this chunk provably not changed since then?" for any revision, so it can also decide which files need not wait after a power cut.

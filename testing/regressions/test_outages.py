@@ -78,6 +78,7 @@ def test_a_chain_outlives_its_last_member(lab, fate):
     if fate == "destroyed":
         wait_until(lambda: all(server["up"] for server in lab.status()["servers"]), "all servers are up")
         trust_when_asked(lab, lambda status: len(status["unproven"]) == len(status["unavailable"]) > 0)
+        accept_the_file(lab, there)
     found = attempt(os.pread, descriptors[1], 3, 0, seconds=60)
     expect(found in (b"old", b"new"), f"the file reads as {summary(found)}")
 

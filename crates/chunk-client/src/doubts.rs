@@ -49,11 +49,11 @@ pub fn check_read(
 ) -> Result<(), Error> {
     let &Piece { chain, chunk, offset, .. } = piece;
     let Some(version) = shared.table.view().rolled_back.get(&chain).copied() else { return Ok(()) };
-    let Outcome::Filled { version: written, bytes, .. } = outcome else { return Ok(()) };
+    let Outcome::Filled { version: written, bytes, chunk_length } = outcome else { return Ok(()) };
     if Some(written.chain) < version.last_rollback()
-        && let Verdict::InDoubt { before, length } =
+        && let verdict @ Verdict::InDoubt { length, .. } =
             verdict(shared, DoubtQuery { chain, version, chunk }, deadline)?
-        && written.chain < before
+        && verdict.doubts(written.chain, chunk_length)
         && (bytes > 0 || offset < length)
     {
         return Err(Error::InDoubt { chain, chunk });
@@ -73,14 +73,16 @@ pub fn check_write(
     if patch.keep == 0 {
         return Ok(());
     }
-    let Verdict::InDoubt { before, length } =
+    let verdict @ Verdict::InDoubt { length, .. } =
         verdict(shared, DoubtQuery { chain, version, chunk }, deadline)?
     else {
         return Ok(());
     };
     let replaces = |stored: u32| patch.offset == 0 && patch.length >= length.max(stored);
     let is_safe = match read::read(shared, &mut [Piece::new(chain, chunk, 0, &mut [])], deadline)?[0] {
-        Outcome::Filled { version, chunk_length, .. } => version.chain >= before || replaces(chunk_length),
+        Outcome::Filled { version, chunk_length, .. } => {
+            !verdict.doubts(version.chain, chunk_length) || replaces(chunk_length)
+        }
         // The chain refuses a patch that may not create its chunk.
         _ => !create || replaces(0),
     };

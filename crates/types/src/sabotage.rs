@@ -182,6 +182,8 @@ bugs! {
     OverwriteSinceBackupServed,
     /// A file with a gap still counts as dense, so that the gap reads as lost.
     SparseFileTakenForDense,
+    /// A file that has been overwritten still counts as append-only, so that its whole chunks pass for intact.
+    OverwriteTakenForAppend,
     /// The bytes that a dense file's chunk has lost are taken for zeros.
     ShortChunkPadded,
     /// A chunk that has grown again after a cut still counts as only cut.
@@ -275,6 +277,7 @@ impl Bug {
         Self::VerdictBeforeRollback,
         Self::OverwriteSinceBackupServed,
         Self::SparseFileTakenForDense,
+        Self::OverwriteTakenForAppend,
         Self::ShortChunkPadded,
         Self::RegrowthUnrecorded,
     ];

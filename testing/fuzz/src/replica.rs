@@ -112,7 +112,9 @@ impl Rig<'_> {
                     chunk,
                     epoch: Epoch(1),
                     floor: Version::default(),
-                    operation, part: Default::default() }));
+                    operation,
+                    part: Default::default(),
+                }));
             }
             Step::Read(target, chunk) => self.step(target, Event::Read { ticket, chain_version, chunk }),
             Step::Forge(from, to, message) => {

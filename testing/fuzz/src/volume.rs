@@ -218,7 +218,18 @@ impl Peer {
         let (serial, mode, writer_report) = (self.joined, LeaseMode::None, self.writer_report(inode));
         let [names, locked, is_appender, follows] = [false; 4];
         let (may_have_stores, executes) = (true, inode.0.is_multiple_of(4));
-        Claim { inode, serial, names, mode, locked, is_appender, follows, writer_report, may_have_stores, executes }
+        Claim {
+            inode,
+            serial,
+            names,
+            mode,
+            locked,
+            is_appender,
+            follows,
+            writer_report,
+            may_have_stores,
+            executes,
+        }
     }
 
     /// Keeps what the later steps of a direct append or a range lease must repeat.
@@ -295,8 +306,19 @@ impl Rig<'_> {
                 let run = Run { indexes: indexes(&bytes), generation: epoch.0, stripe: stripe() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
-                let commit =
-                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then, emptied: Vec::new(), owes_stores: size % 2 == 1 };
+                let commit = Commit {
+                    inode,
+                    epoch,
+                    size,
+                    gaps_end: 0,
+                    modified,
+                    bound,
+                    discarded,
+                    after: then,
+                    emptied: Vec::new(),
+                    has_only_appended: false,
+                    owes_stores: size % 2 == 1,
+                };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
             Step::OrderDirect(client, inode, length) => {

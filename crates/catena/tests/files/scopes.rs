@@ -347,6 +347,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             discarded,
             after: then,
             emptied: Vec::new(),
+            has_only_appended: false,
             owes_stores: false,
         }),
         Operation::RequestQuota { inode, epoch, allocated_bytes: 9, copied_bytes: 0, room: None },

@@ -62,13 +62,14 @@ impl State {
         if start > attributes.size {
             attributes.gaps_end = start;
         }
-        let grows = end > attributes.size;
+        let (grows, overwrites) = (end > attributes.size, start < attributes.size);
         attributes.size = attributes.size.max(end);
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
         if let Some(owner) = &mut self.owner {
             owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;
             owner.has_grown |= grows;
+            owner.has_overwritten |= overwrites;
             owner.emptied.unbind(indexes(&(start..end)));
         }
     }

@@ -56,6 +56,8 @@ pub(crate) struct Owner {
     pub(super) punches: u64,
     /// The chunks that a punch has emptied, and that nothing has been written to since.
     pub(super) emptied: Layout,
+    /// A write or a punch has changed bytes that the file had already.
+    pub(super) has_overwritten: bool,
     /// The sizes, inside a chunk, to which meta may [truncate the file](super::durable_eof) if this host is lost. There
     /// are two while a commit is in flight.
     pub(super) durable_eofs: Vec<u64>,
@@ -88,6 +90,7 @@ impl Owner {
             has_gone_ahead: false,
             punches: 0,
             emptied: Layout::default(),
+            has_overwritten: false,
             durable_eofs: Vec::new(),
         }
     }
@@ -144,6 +147,7 @@ impl Owner {
                 discarded,
                 after: AfterCommit::Abandon,
                 emptied: Vec::new(),
+                has_only_appended: false,
                 owes_stores: false,
             };
         }
@@ -161,6 +165,7 @@ impl Owner {
             discarded,
             after: then,
             emptied,
+            has_only_appended: !self.has_overwritten,
             owes_stores: false,
         }
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, FilePart, InodeId, Place};
-use catena_wire::meta::{Verdict, VolumeId};
+use catena_wire::meta::VolumeId;
 use catena_wire::storage::ChunkCopy;
 
 use crate::tree::{Inode, LastWrite, Tree};
@@ -41,9 +41,9 @@ impl Contents {
     }
 
     /// A file that has been deleted, and only waits for its removal, needs no decision.
-    pub fn is_in_doubt(&self, chain: ChainId, &ChunkCopy { chunk, version, .. }: &ChunkCopy) -> bool {
+    pub fn is_in_doubt(&self, chain: ChainId, &ChunkCopy { chunk, version, length, .. }: &ChunkCopy) -> bool {
         self.trees.get(&VolumeId::of(chunk.inode)).is_some_and(|tree| {
-            matches!(tree.verdict(chain, chunk), Verdict::InDoubt { before, .. } if version.chain < before)
+            tree.verdict(chain, chunk).doubts(version.chain, length)
                 && (!tree.orphans.contains(&chunk.inode) || tree.layouts_using(chunk.inode).nth(1).is_some())
         })
     }

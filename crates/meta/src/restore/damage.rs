@@ -15,7 +15,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, LastWrite, Tree};
+use crate::tree::{Cause, Change, Doubt, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -102,7 +102,7 @@ fn record_lost(tree: &mut Tree, inode: InodeId, damage: &[Damage]) {
     let last_write = tree.inodes[&inode].last_write;
     if last_write.is_dense() && shortened.clone().next().is_some() {
         // The record says exactly which bytes are lost, so the file may be written beyond them.
-        tree.apply(Change::LastWrite { inode, last_write: LastWrite::new(last_write.revision(), false) });
+        tree.apply(Change::LastWrite { inode, last_write: last_write.at_most(WritePattern::Unknown) });
     }
     if tree.format_level.allows(Feature::LostRanges) {
         let mut record = tree.inodes[&inode].record.clone();

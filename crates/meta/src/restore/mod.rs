@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::damage::BackupTime;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
 use crate::log::{Group, Page, Reader, Writer, read_page};
-use crate::tree::{Change, LastWrite, SyncState, Tree};
+use crate::tree::{Change, LastWrite, SyncState, Tree, WritePattern};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
@@ -220,8 +220,8 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
 fn end_write_epochs(tree: &mut Tree, era: Era) {
     let open = tree.write_epochs.keys().filter(|_| tree.writes_recorded_from.is_some());
     let ended = Vec::from_iter(open.filter_map(|&inode| {
-        let is_dense = tree.inodes.get(&inode)?.last_write.is_dense();
-        Some(Change::LastWrite { inode, last_write: LastWrite::new(era.first_revision(), is_dense) })
+        let pattern = tree.inodes.get(&inode)?.last_write.pattern().min(WritePattern::Dense);
+        Some(Change::LastWrite { inode, last_write: LastWrite::new(era.first_revision(), pattern) })
     }));
     ended.into_iter().for_each(|change| tree.apply(change));
 }

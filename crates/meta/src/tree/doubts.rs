@@ -10,7 +10,7 @@ use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, FilePart};
 use catena_wire::meta::Verdict;
 use serde::{Deserialize, Serialize};
 
-use super::Tree;
+use super::{LastWrite, Tree, WritePattern};
 
 /// A reason not to rely on some of the chunks that a chain had before one of its versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,8 +91,17 @@ impl Tree {
     pub fn verdict(&self, chain: ChainId, chunk: ChunkId) -> Verdict {
         let open =
             self.doubts.on(chain).iter().filter(|it| !matches!(it.cause, Cause::UndoneRollback { .. }));
-        match open.clone().filter(|doubt| self.is_concerned(chunk, doubt)).max_by_key(|doubt| doubt.before) {
-            Some(doubt) => Verdict::InDoubt { before: doubt.before, length: self.used_length(chunk, doubt) },
+        let concerned = open.clone().filter(|doubt| self.is_concerned(chunk, doubt));
+        let spares_whole_chunks = |doubt: &Doubt| {
+            let pattern = self.last_write_to(chunk, doubt.noticed).map(LastWrite::pattern);
+            doubt.cause != Cause::Restore && pattern == Some(WritePattern::AppendOnly)
+        };
+        match concerned.clone().max_by_key(|doubt| doubt.before) {
+            Some(doubt) => Verdict::InDoubt {
+                before: doubt.before,
+                length: self.used_length(chunk, doubt),
+                is_append_only: concerned.clone().all(spares_whole_chunks),
+            },
             None if open.count() == 0 => Verdict::ChainIsClear,
             None => Verdict::ChunkIsClear,
         }

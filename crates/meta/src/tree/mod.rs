@@ -40,7 +40,7 @@ pub use rewrite::Rewrite;
 pub use snapshots::Snapshots;
 pub use totals::Totals;
 pub use views::Listed;
-pub use write_history::{LastWrite, WriteHistory};
+pub use write_history::{LastWrite, WriteHistory, WritePattern};
 
 /// The bounds of a range over all clients.
 pub const FIRST_CLIENT: ClientId = ClientId(0);

@@ -17,22 +17,45 @@ pub const NOW: u64 = u64::MAX;
 /// Beyond this many, a file's oldest snapshots count as having the age of a newer one.
 const MAX_MILESTONES: usize = 8;
 
-/// Where a file's last write epoch ended, and whether the file is *dense*: it has never had a gap or a hole, so each of its
-/// chunks holds all its bytes. Every inode has one, so the two share a word. The default is for a file with no record.
+/// Where a file's last write epoch ended, and its [`WritePattern`]. Every inode has one, so the two share a word. The default
+/// is for a file with no record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastWrite(u64);
 
+/// What is known of all the writes to a file since it was last empty. Each variant promises more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WritePattern {
+    Unknown = 0,
+    /// They left no gap and no hole, so each chunk holds all of the file's bytes there.
+    Dense = 1,
+    /// Nor did they change or cut any byte, so whatever bytes a chunk has are right.
+    AppendOnly = 2,
+}
+
 impl LastWrite {
-    pub fn new(revision: u64, is_dense: bool) -> Self {
-        Self(revision << 1 | u64::from(is_dense))
+    pub fn new(revision: u64, pattern: WritePattern) -> Self {
+        Self(revision << 2 | pattern as u64)
     }
 
     pub fn revision(self) -> u64 {
-        self.0 >> 1
+        self.0 >> 2
+    }
+
+    pub fn pattern(self) -> WritePattern {
+        match self.0 & 3 {
+            1 => WritePattern::Dense,
+            2 => WritePattern::AppendOnly,
+            _ => WritePattern::Unknown,
+        }
     }
 
     pub fn is_dense(self) -> bool {
-        self.0 & 1 == 1
+        self.pattern() >= WritePattern::Dense
+    }
+
+    /// The same, but promising no more than `pattern`.
+    pub fn at_most(self, pattern: WritePattern) -> Self {
+        Self::new(self.revision(), self.pattern().min(pattern))
     }
 }
 
@@ -66,18 +89,25 @@ impl Inode {
 
 impl Tree {
     /// Every write to the chunk that began before the epoch `as_of` had ended by this revision.
-    pub fn written_until(&self, ChunkId { inode, generation, .. }: ChunkId, as_of: Epoch) -> u64 {
-        let Some(recorded_from) = self.writes_recorded_from else { return NOW };
+    pub fn written_until(&self, chunk: ChunkId, as_of: Epoch) -> u64 {
+        let known = self.last_write_to(chunk, as_of).zip(self.writes_recorded_from);
+        known.map_or(NOW, |(last_write, recorded_from)| last_write.revision().max(recorded_from))
+    }
+
+    /// The record that covers those writes. `None` if one may be in progress, or nothing is known of the chunk.
+    pub fn last_write_to(
+        &self,
+        ChunkId { inode, generation, .. }: ChunkId,
+        as_of: Epoch,
+    ) -> Option<LastWrite> {
         let milestone =
             self.milestones(inode).iter().find(|it| it.epoch >= as_of || it.frozen_below > generation);
-        let last_write = match (milestone, self.inodes.get(&inode)) {
-            (Some(milestone), _) => milestone.last_write,
-            _ if self.write_epochs.contains_key(&inode) && !Bug::OpenEpochUndoubted.is_on() => return NOW,
-            (None, Some(file)) => file.last_write,
-            (None, None) if self.layouts_using(inode).next().is_some() => LastWrite::default(),
-            (None, None) => return NOW,
-        };
-        last_write.revision().max(recorded_from)
+        match (milestone, self.inodes.get(&inode)) {
+            (Some(milestone), _) => Some(milestone.last_write),
+            _ if self.write_epochs.contains_key(&inode) && !Bug::OpenEpochUndoubted.is_on() => None,
+            (None, Some(file)) => Some(file.last_write),
+            (None, None) => self.layouts_using(inode).next().map(|_| LastWrite::default()),
+        }
     }
 
     /// Whether the file was dense when its snapshot was taken.
@@ -121,7 +151,7 @@ impl Tree {
             let position = (0..MAX_MILESTONES).find(|it| !is_for_doubt(it)).unwrap_or(0);
             let (dropped, next) =
                 (milestones.remove(position).last_write, &mut milestones[position].last_write);
-            *next = LastWrite::new(next.revision(), next.is_dense() && dropped.is_dense());
+            *next = next.at_most(dropped.pattern());
         }
         Change::WriteHistory { inode, history: Some(history) }
     }

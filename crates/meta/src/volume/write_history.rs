@@ -4,7 +4,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{Feature, InodeId};
 
 use super::Volume;
-use crate::tree::{Change, LastWrite};
+use crate::tree::{Change, LastWrite, Taint, WritePattern};
 
 impl Volume {
     /// Call it when the format level has risen.
@@ -23,6 +23,10 @@ impl Volume {
                     (false, Some(_)) => self.record_beginning(inode),
                     (true, None) if !Bug::LastWriteUnrecorded.is_on() => self.record_end(inode),
                     _ => {}
+                }
+                // Only an owner's commit says what was written.
+                if write_epoch.is_some_and(|it| !it.owned || it.taint != Taint::Clean) {
+                    self.mark_as_overwritten(inode);
                 }
             }
             Change::Inode { inode, record: None } => {
@@ -46,8 +50,15 @@ impl Volume {
 
     /// From now on, one of the file's chunks may be short without having lost anything.
     pub(super) fn mark_as_sparse(&mut self, inode: InodeId) {
-        if self.tree.inodes[&inode].last_write.is_dense() && !Bug::SparseFileTakenForDense.is_on() {
-            self.set_density(inode, false);
+        if !Bug::SparseFileTakenForDense.is_on() {
+            self.edit_last_write(inode, |it| it.at_most(WritePattern::Unknown));
+        }
+    }
+
+    /// Some of the file's bytes may have been written twice, or cut.
+    pub(super) fn mark_as_overwritten(&mut self, inode: InodeId) {
+        if !Bug::OverwriteTakenForAppend.is_on() {
+            self.edit_last_write(inode, |it| it.at_most(WritePattern::Dense));
         }
     }
 
@@ -55,19 +66,23 @@ impl Volume {
         let milestone = self.tree.milestone_before_write(inode, self.latest_epoch());
         milestone.into_iter().for_each(|change| self.change(change));
         let file = &self.tree.inodes[&inode];
-        if file.record.size == 0 && !file.last_write.is_dense() {
-            self.set_density(inode, true);
+        if file.record.size == 0 {
+            let pattern = if file.layout.is_empty() { WritePattern::AppendOnly } else { WritePattern::Dense };
+            self.edit_last_write(inode, |it| LastWrite::new(it.revision(), pattern));
         }
     }
 
     fn record_end(&mut self, inode: InodeId) {
-        let last_write = LastWrite::new(self.next_revision(), self.tree.inodes[&inode].last_write.is_dense());
-        self.change(Change::LastWrite { inode, last_write });
+        let revision = self.next_revision();
+        self.edit_last_write(inode, |it| LastWrite::new(revision, it.pattern()));
     }
 
-    fn set_density(&mut self, inode: InodeId, is_dense: bool) {
-        let last_write = LastWrite::new(self.tree.inodes[&inode].last_write.revision(), is_dense);
-        self.change(Change::LastWrite { inode, last_write });
+    fn edit_last_write(&mut self, inode: InodeId, edit: impl FnOnce(LastWrite) -> LastWrite) {
+        let before = self.tree.inodes[&inode].last_write;
+        let last_write = edit(before);
+        if last_write != before {
+            self.change(Change::LastWrite { inode, last_write });
+        }
     }
 
     /// Nobody can have heard of this revision before now.

@@ -224,6 +224,9 @@ impl Volume {
         }
         self.discard_losers(inode, epoch, &commit.discarded);
         self.record_gap(inode, commit.gaps_end.min(size));
+        if !commit.has_only_appended {
+            self.mark_as_overwritten(inode);
+        }
         self.update(inode, |record| {
             record.size = record.size.max(size);
             record.modified = modified.unwrap_or(record.modified);

@@ -27,5 +27,15 @@ pub enum Verdict {
         before: ChainVersion,
         /// How many of its bytes a file may use. A write that replaces the chunk must cover them all.
         length: u32,
+        /// None of its bytes was ever written twice, so it is intact if it has all `length` of them.
+        is_append_only: bool,
     },
+}
+
+impl Verdict {
+    /// Whether the chunk is in doubt, given that it was last written at this version of its chain, and has so many bytes.
+    pub fn doubts(self, written: ChainVersion, stored: u32) -> bool {
+        let Self::InDoubt { before, length, is_append_only } = self else { return false };
+        written < before && !(is_append_only && stored >= length)
+    }
 }

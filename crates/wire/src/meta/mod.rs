@@ -878,6 +878,9 @@ pub struct Commit {
     /// the cached lease too.
     #[serde(default)]
     pub owes_stores: bool,
+    /// No write of this ownership has changed a byte that the file had already.
+    #[serde(default)]
+    pub has_only_appended: bool,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.

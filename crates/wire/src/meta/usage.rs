@@ -137,7 +137,7 @@ impl Usage {
         });
         let in_doubt = (self.chains_in_doubt > 0).then(|| {
             format!(
-                "volume {volume} has files that may hold old bytes, and give EIO: 'catena accept' lists them, and \
+                "volume {volume} may have files with old bytes, which give EIO: 'catena accept' lists them, and \
                  'catena accept --all' ends this warning"
             )
         });

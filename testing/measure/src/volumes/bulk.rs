@@ -153,6 +153,7 @@ impl Session {
                 discarded,
                 after: AfterCommit::Release,
                 emptied: Vec::new(),
+                has_only_appended: false,
                 owes_stores: false,
             }))
         };

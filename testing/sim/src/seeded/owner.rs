@@ -254,6 +254,7 @@ impl Owner {
             discarded,
             after: then,
             emptied: Vec::new(),
+            has_only_appended: false,
             owes_stores: false,
         };
         world.trace(format_args!("{commit:?}"));

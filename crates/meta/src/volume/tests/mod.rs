@@ -135,6 +135,7 @@ fn commit(info: &InodeInfo, size: u64, then: AfterCommit) -> Operation {
         discarded: vec![],
         after: then,
         emptied: Vec::new(),
+        has_only_appended: false,
         owes_stores: false,
     })
 }

@@ -276,6 +276,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             discarded: vec![],
             after: AfterCommit::Keep,
             emptied: Vec::new(),
+            has_only_appended: false,
             owes_stores: false,
         }),
     );

@@ -193,6 +193,7 @@ fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
         discarded,
         after: AfterCommit::Cache,
         emptied: Vec::new(),
+        has_only_appended: false,
         owes_stores: false,
     };
     rig.call(A, Operation::Commit(commit)).unwrap();
@@ -310,6 +311,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
             discarded: vec![],
             after: then,
             emptied: Vec::new(),
+            has_only_appended: false,
             owes_stores: false,
         }),
     )

@@ -383,6 +383,7 @@ impl Client {
                 let bound: Layout =
                     created.map(|place| Run::single(bytes.start / CHUNK, place)).into_iter().collect();
                 let known = self.known.get_mut(&inode).unwrap();
+                let has_only_appended = known.mode == mode && bytes.start >= known.size;
                 let gaps_end = if bytes.start > known.size { bytes.start } else { 0 };
                 if known.mode == mode {
                     known.layout.overlay(&bound);
@@ -402,6 +403,7 @@ impl Client {
                     discarded: vec![],
                     after: then,
                     emptied: Vec::new(),
+                    has_only_appended,
                     owes_stores: false,
                 };
                 self.call(vec![], Operation::Commit(commit));
@@ -441,6 +443,7 @@ impl Client {
                     discarded: vec![],
                     after: then,
                     emptied: Vec::new(),
+                    has_only_appended: false,
                     owes_stores: false,
                 }),
             );

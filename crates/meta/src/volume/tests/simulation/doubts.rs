@@ -27,8 +27,8 @@ pub struct Doubts {
     /// Of every chain.
     version: ChainVersion,
     rollbacks: Vec<Rollback>,
-    /// The chunks that a rollback would have changed.
-    wrong: BTreeSet<Stored>,
+    /// The chunks that a rollback would have changed, each with the most bytes that it would then have had.
+    wrong: BTreeMap<Stored, u32>,
     /// The chunks that have been called clear since the last rollback.
     clear: BTreeSet<Stored>,
 }
@@ -56,9 +56,10 @@ impl World {
             current_until: past.revision,
             is_undone: false,
         });
-        doubts
-            .wrong
-            .extend(self.chains.stored().filter(|it| past.chains.bytes_of(it) != self.chains.bytes_of(it)));
+        for stored in self.chains.stored().filter(|it| past.chains.bytes_of(it) != self.chains.bytes_of(it)) {
+            let length = doubts.wrong.entry(stored).or_default();
+            *length = past.chains.copy_of(&stored).length.max(*length);
+        }
         doubts.clear.clear();
     }
 
@@ -83,13 +84,15 @@ impl World {
             return;
         }
         for stored @ (chain, chunk) in named(tree) {
-            match self.volume.judge(DoubtQuery { chain, version: doubts.version, chunk }) {
-                Ok(Verdict::InDoubt { .. }) => assert!(!doubts.clear.contains(&stored), "{chunk} was clear"),
-                Ok(_) => {
-                    assert!(!doubts.wrong.contains(&stored), "{chunk} has old bytes");
-                    doubts.clear.insert(stored);
-                }
-                Err(_) => {}
+            let Ok(verdict) = self.volume.judge(DoubtQuery { chain, version: doubts.version, chunk }) else {
+                continue;
+            };
+            let is_refused = |&length: &u32| verdict.doubts(ChainVersion(1), length);
+            assert!(doubts.wrong.get(&stored).is_none_or(is_refused), "{chunk} has old bytes");
+            if let Verdict::InDoubt { .. } = verdict {
+                assert!(!doubts.clear.contains(&stored), "{chunk} was clear");
+            } else {
+                doubts.clear.insert(stored);
             }
         }
     }
