@@ -55,6 +55,11 @@ impl<Dirty, Outgoing> ChunkBuffer<Dirty, Outgoing> {
 }
 
 impl<Dirty, Outgoing: Clone> Outbox<Dirty, Outgoing> {
+    /// Whether hedged writes may have left copies, which meta deletes after the next commit.
+    pub fn has_losers(&self) -> bool {
+        !self.discarded.is_empty()
+    }
+
     /// The bytes of the chunk's next send, if that is due and may begin. An idle chunk's buffer is removed.
     pub fn begin_send(
         &mut self,

@@ -261,7 +261,7 @@ impl Core {
     }
 
     /// Publishes the owner's size and new chunks at meta. The client stays the owner.
-    fn publish_keeping_lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
+    pub(super) fn publish_keeping_lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
         let attributes = state.attributes;
         let Some(owner) = state.owner.as_mut().filter(|owner| owner.needs_commit() && !owner.has_failed)
         else {

@@ -132,18 +132,23 @@ impl Core {
     /// The caller must check again what is missing, and whether it still owns the file.
     ///
     /// Meta counts what was unsent for as long as the call waits, so this first sends everything if there
-    /// is no room at once.
+    /// is no room at once. It also has the spare copies of hedged writes deleted.
     pub(super) fn ask_for_quota(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         mut missing: MissingQuota,
     ) -> Result<()> {
-        let has_unsent = missing.room.unsent_bytes > 0;
-        missing.room.may_wait = !has_unsent;
+        let has_losers = |state: &State| state.owner.as_ref().is_some_and(|owner| owner.outbox.has_losers());
+        let is_unsettled = missing.room.unsent_bytes > 0
+            || has_losers(state) && state.owner.as_deref().is_some_and(Owner::needs_commit);
+        missing.room.may_wait = !is_unsettled;
         match ask(inode, state, missing) {
-            Err(error) if has_unsent && error.is(meta::Error::NoSpace) => {
-                self.with_drained(inode, state, |_| ()).map(drop)
+            Err(error) if is_unsettled && error.is(meta::Error::NoSpace) => {
+                let commit = |state: &mut Guard<'_>| {
+                    has_losers(state).then(|| self.publish_keeping_lease(inode, state))
+                };
+                self.with_drained(inode, state, commit).map(drop)
             }
             outcome => outcome,
         }
