@@ -16,8 +16,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import catena
 import numpy
+
+import catena
 
 MIB, GIB = 1 << 20, 1 << 30
 SHARDS = 8

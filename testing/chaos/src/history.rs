@@ -142,6 +142,8 @@ pub enum Mapped {
     Reopened,
     /// As `Reopened`, within a file whose size never changes.
     ReopenedFixed,
+    /// As `Reopened`, in a file that may be truncated during the read.
+    ReopenedShrinking,
     Kept,
 }
 

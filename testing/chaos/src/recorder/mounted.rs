@@ -29,20 +29,20 @@ struct Opened {
 }
 
 impl Opened {
-    /// `None` if there is no mapping. A page that fails, where a program would get `SIGBUS`, is an error within a file of
-    /// fixed size. In any other file it claims that the file ends before the read.
+    /// `None` if there is no mapping. A page that fails, where a program would get `SIGBUS`, is an error. In a file that
+    /// may shrink, it claims instead that the file ends before the read.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
         let Some(mapping) = &self.mapping else { return Ok(None) };
         let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
         let reopen =
             || Ok::<_, Errno>(fs::fstat(fs::open(&path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64);
         let size = (self.mode.mapped != Mapped::Kept).then(reopen).transpose()?;
-        let Some(size) = size.filter(|_| self.mode.mapped == Mapped::Reopened) else {
-            return mapping.load(offset, bytes).map(|()| Some(bytes.len())).map_err(|error| errno(&error));
-        };
-        let length = bytes.len().min(size.saturating_sub(offset) as usize);
-        let is_loaded = mapping.load(offset, &mut bytes[..length]).is_ok();
-        Ok(Some(if is_loaded { length } else { 0 }))
+        let size = size.filter(|_| self.mode.mapped != Mapped::ReopenedFixed);
+        let length = size.map_or(bytes.len(), |size| bytes.len().min(size.saturating_sub(offset) as usize));
+        match mapping.load(offset, &mut bytes[..length]) {
+            Err(_) if self.mode.mapped == Mapped::ReopenedShrinking => Ok(Some(0)),
+            loaded => loaded.map(|()| Some(length)).map_err(|error| errno(&error)),
+        }
     }
 }
 

@@ -51,7 +51,8 @@ fn start(recorder: &'static Recorder) -> Outcome {
 
 /// A word at a time, since a mapping promises nothing about two.
 fn watch_mapping(recorder: &Recorder, host: u16, path: &str, random: &mut Random) -> Outcome {
-    let file = recorder.open(host, path, Mode { mapped: Mapped::Reopened, ..plain(Access::Read) })?;
+    let file =
+        recorder.open(host, path, Mode { mapped: Mapped::ReopenedShrinking, ..plain(Access::Read) })?;
     loop {
         file.read(pick_window(random) + random.random_range(0..WINDOW / WORD) * WORD, WORD)?;
         rest(random, 0..200);
@@ -249,7 +250,7 @@ mod tests {
             let mut sketch = Sketch::default();
             let file = sketch.open(0, "file");
             sketch.through(file, write(0, 32, 1), Reply::Done);
-            let mode = Mode { mapped: Mapped::Reopened, ..plain(Access::Read) };
+            let mode = Mode { mapped: Mapped::ReopenedShrinking, ..plain(Access::Read) };
             let mapping = sketch.call(1, "file", Request::Open(mode), Reply::Done).id;
             sketch.through(mapping, Request::Read { offset, length: WORD }, Reply::Runs(runs(seen)));
             sketch.verdict(check)
