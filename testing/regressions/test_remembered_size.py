@@ -193,3 +193,14 @@ def test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back(lab: Lab, has_ap
     if has_appender:
         expect(os.lseek(appender, 0, os.SEEK_CUR) == MIB + 6, "the append has taken the inflated size")
     expect(os.lseek(reader, 0, os.SEEK_END) == os.stat(there).st_size, "the size stays inflated")
+
+
+def test_a_frozen_mounts_kernel_ends_an_asynchronous_read_at_the_old_size(lab: Lab) -> None:
+    """A kernel limit: it sends no request, and nothing runs that could inflate the size."""
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"a")
+    reader = os.open(here, os.O_RDONLY | os.O_DIRECT)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    write_file(there, b"b", 1)
+    assert attempt(lambda: AsyncIo.read(reader, 1, 1).wait()) == 0

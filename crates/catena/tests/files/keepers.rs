@@ -81,28 +81,3 @@ fn no_lease_is_kept_during_a_page_read_that_has_had_to_ask_meta_again() {
         assert_eq!(keeper.join().unwrap(), Some(3));
     });
 }
-
-#[test]
-fn a_truncate_does_not_wait_for_a_page_read_that_it_holds_up() {
-    const FIRST_ATTEMPT: Duration = Duration::from_secs(2);
-    let cluster = Cluster::up();
-    let [client] = cluster.clients();
-    let is_quick = |name: &str| {
-        let file = File::open(&client, name);
-        file.write(0, &[1; 100]);
-        file.sync();
-        let mut lease = client.page_lease(file.handle).unwrap();
-        lease.acquire().unwrap();
-        sleep(FIRST_ATTEMPT);
-        // A second attempt is waited for twice as long as the first took.
-        let began = Instant::now();
-        lease.acquire().unwrap();
-        let _held_up = lease.held_up();
-        let changes = AttributeChanges { size: Some(32), ..Default::default() };
-        client.setattr(file.inode, Some(file.handle), changes).unwrap();
-        assert!(!lease.holds());
-        began.elapsed() < 2 * FIRST_ATTEMPT
-    };
-    // A busy machine may delay any one attempt.
-    assert!((0..8).any(|attempt| is_quick(&format!("file-{attempt}"))));
-}

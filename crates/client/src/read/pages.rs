@@ -58,8 +58,6 @@ pub(crate) struct Pages {
     /// The page reads that have their lease, and when one last ended.
     readers: u32,
     last_read: Moment,
-    /// Of those reads, the ones that are [held up](PageLease::held_up).
-    held_up_readers: u32,
     /// Until then the pages are not dropped under a read in progress.
     readers_awaited_until: Moment,
     /// The threads that are giving up the lease mode, and the time from which they admit no more page reads.
@@ -190,27 +188,12 @@ impl PageLease {
         Ok(state.attributes.size)
     }
 
-    /// Call before the read waits for this host's change of attributes. That change may need the lease to go back, so
-    /// the lease does not wait for this read until the result is dropped.
-    pub fn held_up(&self) -> impl Drop + '_ {
-        self.file.inode.state.lock().pages.held_up_readers += 1;
-        HeldUp(&self.file.inode)
-    }
-
     /// Whether the bytes that were read since [`Self::acquire`] may become pages. If so, every drop that is needed for
     /// them has yet to begin. Otherwise the read must start again.
     pub fn holds(&self) -> bool {
         let state = self.file.inode.state.lock();
         self.held.is_some_and(|(drops, _)| drops == state.pages.drops)
             && self.file.inode.session.allows_pages()
-    }
-}
-
-struct HeldUp<'inode>(&'inode Inode);
-
-impl Drop for HeldUp<'_> {
-    fn drop(&mut self) {
-        self.0.state.lock().pages.held_up_readers -= 1;
     }
 }
 
@@ -389,8 +372,7 @@ fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
         let now = Moment::now();
         // A page read can wait for the answer to a truncate.
         let is_awaited = now < pages.readers_awaited_until.max(began + 2 * TURN) && pages.keepers.coming == 0;
-        pages.may_exist
-            && (now < pages.last_read + PAUSE || pages.readers > pages.held_up_readers && is_awaited)
+        pages.may_exist && (now < pages.last_read + PAUSE || pages.readers > 0 && is_awaited)
     };
     while is_in_use(&state.pages) {
         interrupt::check()?;

@@ -32,7 +32,7 @@ impl Adapter {
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
-        self.sizes.follow(InodeId(header.node), Handle(request.source));
+        self.sizes.follow(InodeId(header.node), Handle(request.source))?;
         let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
         // The source's chunks need not begin where the target's do.
         let mut source = StepReader::new(

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use catena_client::{Handle, InodeId, Lock, LockFamily, LockKind};
+use catena_client::{Handle, InodeId, Interrupt, Lock, LockFamily, LockKind};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
@@ -47,9 +47,9 @@ impl Adapter {
         })
     }
 
-    pub(super) fn lock(&self, node: u64, request: LockIn) -> Result<()> {
+    pub(super) fn lock(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
         self.client.lock(Handle(request.handle), parse(request)?, false).errno()?;
-        self.carry_size(node, request)
+        self.carry_size(node, thread, request)
     }
 
     pub(super) fn await_lock(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
@@ -63,15 +63,19 @@ impl Adapter {
         let outcome = self.client.lock_as(is_sole_thread, Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
         outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })?;
-        self.carry_size(node, request)
+        self.carry_size(node, thread, request)
     }
 
     /// An append takes its position from the kernel's size, so a lock carries the last holder's size to the next.
-    fn carry_size(&self, node: u64, request: LockIn) -> Result<()> {
+    fn carry_size(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
         if request.lock.kind != libc::F_WRLCK || !self.client.is_open_for_writing(self.nodes.inode(node)) {
             return Ok(());
         }
-        // The lock has been granted, so a signal must not end the call now.
-        catena_client::Interrupt::default().guard(|| self.sizes.make_exact(node))
+        let make_exact = || self.sizes.make_exact(node);
+        match make_exact() {
+            // The lock has been granted, so only a fatal signal may end the call now.
+            Err(Errno::INTR) if !caller::is_dying(thread) => Interrupt::default().guard(make_exact),
+            outcome => outcome,
+        }
     }
 }

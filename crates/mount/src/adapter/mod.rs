@@ -359,7 +359,7 @@ impl Adapter {
             opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
-            opcode::SETLK => self.lock(node, arguments.take()?).map(encode),
+            opcode::SETLK => self.lock(node, header.pid, arguments.take()?).map(encode),
             opcode::SETLKW => self.await_lock(node, header.pid, arguments.take()?).map(encode),
             opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.

@@ -24,10 +24,9 @@ impl Adapter {
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
         let open = self.open(inode, request)?;
-        self.sizes.admit_open(node).inspect_err(|_| drop(self.client.release(Handle(open.handle))))?;
-        if follows(request.flags) {
-            self.sizes.follow(inode, Handle(open.handle));
-        }
+        let handle = Handle(open.handle);
+        let follow = |()| if follows(request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
+        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         Ok(open)

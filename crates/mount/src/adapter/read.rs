@@ -23,7 +23,7 @@ impl Adapter {
             let filled = self.read(node, header, request, call, memory)?;
             return Ok(Answer::Read { filled, _listed: None });
         }
-        self.sizes.follow(InodeId(header.node), Handle(request.handle));
+        self.sizes.follow(InodeId(header.node), Handle(request.handle))?;
         self.write_back_aliases(node, &request);
         let mut listed = self.files.read_buffers.begin(header);
         let filled = self.read_part(Part { header, transfer: request }, call, memory)?;

@@ -14,6 +14,8 @@
 
 use std::ops::RangeInclusive;
 
+use super::file::INFLATED_SIZE;
+
 /// Beyond this many, the two oldest passed ranges are merged.
 const MAX_PASSED: usize = 256;
 
@@ -33,6 +35,8 @@ pub struct RememberedSize {
     holder: Option<Holder>,
     update: Update,
     raise: Option<Raise>,
+    /// The last request of an `lseek`, and its thread, which may have yet to read the size.
+    seeker: Option<(u64, u32)>,
     /// Counts the events after which a size that was fetched earlier may be too large.
     epoch: u64,
 }
@@ -195,6 +199,9 @@ impl RememberedSize {
         if wanted.epoch != self.epoch {
             return Step::FetchAgain;
         }
+        if let Some((request, thread)) = self.seeker.take_if(|_| size == INFLATED_SIZE) {
+            self.update = Update::Answered { request, caller: Caller::Thread(thread) };
+        }
         if let Update::Resizing { promised } = &mut self.update
             && wanted.is_urgent
         {
@@ -267,7 +274,7 @@ impl RememberedSize {
 
     /// The lock has changed hands, so the last update has been applied.
     pub fn hold(&mut self, holder: Holder) {
-        (self.holder, self.update) = (Some(holder), Update::None);
+        (self.holder, self.update, self.seeker) = (Some(holder), Update::None, None);
         if matches!(holder, Holder::Other { .. }) {
             (self.applied, self.has_failed_write) = (self.low, false);
         }
@@ -304,6 +311,14 @@ impl RememberedSize {
         // Only a raise can have changed it since.
         let size = size.max(self.applied);
         (self.applied, self.low, self.high, self.highest) = (size, size, size, self.highest.max(size));
+    }
+
+    /// Returns whether an `lseek` may be answered, in a file of `size` bytes. No inflation then overtakes its caller.
+    pub fn end_seek(&mut self, request: u64, thread: u32, size: u64) -> bool {
+        let is_inflated =
+            self.high.max(self.raise.map_or(0, |raise| raise.size)) >= INFLATED_SIZE.max(size + 1);
+        self.seeker = (!is_inflated).then_some((request, thread));
+        !is_inflated
     }
 
     /// Call when no write can be in flight.
@@ -351,4 +366,20 @@ impl RememberedSize {
 
 fn cover(first: &RangeInclusive<u64>, second: &RangeInclusive<u64>) -> RangeInclusive<u64> {
     *first.start().min(second.start())..=*first.end().max(second.end())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_lseek_never_reads_an_inflated_size() {
+        let inflated = Wanted { size: INFLATED_SIZE, epoch: 0, is_urgent: true, prefers_lock: false };
+        let mut size = RememberedSize::exactly(10);
+        assert!(size.end_seek(2, 7, 10));
+        assert_eq!(size.pursue(inflated), Step::AwaitUpdate { request: 2 });
+        size.finish(2);
+        assert_eq!(size.pursue(inflated), Step::Raise);
+        assert!(!size.end_seek(4, 7, 10));
+    }
 }

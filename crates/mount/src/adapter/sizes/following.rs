@@ -60,11 +60,8 @@ impl Sizes {
     }
 
     /// Follows the file through this handle from now on.
-    pub fn follow(self: &Arc<Self>, inode: InodeId, handle: Handle) {
-        let has_begun = self.client.follow_size(handle).errno();
-        if has_begun != Ok(false) && has_begun.and_then(|_| self.catch_up(inode)).is_err() {
-            self.inflate(inode);
-        }
+    pub fn follow(self: &Arc<Self>, inode: InodeId, handle: Handle) -> Result<()> {
+        if self.client.follow_size(handle).errno()? { self.catch_up(inode) } else { Ok(()) }
     }
 
     /// Raises the remembered size to include every write that has returned.
@@ -114,7 +111,10 @@ impl Sizes {
             if (has_resumed || were_behind.contains(&inode))
                 && self.raise_all(inode, &|| self.size_if_heard(inode)).is_err()
             {
-                self.inflate(inode);
+                // A writer is silent. What it has not published may be lost, and a `stat` waits to find out.
+                if self.raise_all(inode, &|| Ok(self.client.published_attributes(inode)?.size)).is_err() {
+                    self.inflate(inode);
+                }
                 behind.insert(inode);
                 continue;
             }

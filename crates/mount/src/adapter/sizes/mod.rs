@@ -103,13 +103,19 @@ impl Sizes {
     /// Fetches the attributes for the `GETATTR` of an `lseek`, which then uses the kernel's size.
     pub fn seek(self: &Arc<Self>, node: u64, request: InHeader) -> Result<Attributes> {
         let (inode, lock) = (self.inode(node), self.held_by(node, request)?);
-        let (epoch, fetch) = (self.look(node, RememberedSize::epoch), || self.client.size(inode));
-        let found = self.client.getattr(inode).errno()?;
-        self.raise_from(node, (found.size, epoch), false, &fetch)?;
-        if self.look(node, RememberedSize::high) > found.size {
-            self.lower_by_stat(&lock, &fetch)?;
+        let fetch = || self.client.size(inode);
+        loop {
+            let epoch = self.look(node, RememberedSize::epoch);
+            let found = self.client.getattr(inode).errno()?;
+            self.raise_from(node, (found.size, epoch), true, &fetch)?;
+            if self.look(node, RememberedSize::high) > found.size {
+                self.lower_by_stat(&lock, &fetch)?;
+            }
+            if self.change(node, |it| it.end_seek(request.unique, request.pid, found.size)) != Some(false) {
+                return Ok(found);
+            }
+            pause()?;
         }
-        Ok(found)
     }
 
     /// Gives the kernel the file's true size, however long that takes. The caller must not have the inode lock.
