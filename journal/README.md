@@ -170,6 +170,7 @@ that earlier entries use. These recur everywhere:
 | [Page invalidation](page-invalidation.md) | When a mapping's pages are dropped, so that it sees other hosts' writes |
 | [The lease for pages](leased-pages.md) | Why another host's write waits until a mapping's pages have been dropped, and what that costs |
 | [Following a file's size](followed-sizes.md) | Why a write that extends a file waits for the hosts that read it, and what that costs |
+| [Controlling the kernel's size](settled-sizes.md) | Settles and voided replies, in place of a model of every size that the kernel might have |
 | [The cost of the fixes](cost-of-the-fixes.md) | The training job before and after the bug fixes |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |

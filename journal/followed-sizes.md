@@ -5,7 +5,7 @@ So after another host had extended a file, a copy could end early and succeed. N
 returns only once every follower has [raised its kernel's size](remembered-size.md). A file that only one host has open, or that nobody writes, needs no more messages than before.
 An extending write to a followed file is as slow as a synced write.
 
-The code is `client/src/following.rs`, `meta/src/volume/followers.rs` and `mount/src/adapter/growth.rs`.
+The code is `client/src/following.rs`, `meta/src/volume/followers.rs` and `mount/src/adapter/sizes/`. [Settles](settled-sizes.md) have since replaced the mount's part of what follows.
 
 ## Options
 

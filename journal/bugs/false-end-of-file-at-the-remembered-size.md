@@ -1,6 +1,6 @@
 # `copy_file_range`, `sendfile` and asynchronous reads report a false end of file
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Another host extended an open file and synced it. These calls, and `splice`, stopped at the old size until the next
 `stat` or `open`, and a load there gave `SIGBUS`.
@@ -16,15 +16,10 @@ follower has raised its remembered size.
 A write that [may be an append](valid-calls-fail-with-no-fault.md) is refused at more offsets on a host that follows, unless the mount [gets the kernel's inode lock](../followed-sizes.md#raising-under-the-inode-lock).
 Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, so each write [waits for all of them](followed-slice-waited-for-the-drives.md). Files that no other host has open cost nothing more.
 
-**What remains.**
+**A host that is cut off** [inflates](../settled-sizes.md) those sizes before its lease ends. Every read then reaches the mount, and waits. A `stat` or a truncate can no longer undo a raise.
 
-- Nothing reaches a host that has been cut off for 10 s, or whose mount has kept crashing for that long, until a second after it is back. A writer of the previous release announces nothing, so its synced bytes take a second too.
-- A mount that has no root, or is being upgraded, can [miss the growth while a write of its own waits for a core](own-write-hid-another-hosts-growth.md).
-  So a mount without root can miss another host's growth beside its own write with no fault: [only root can check a write that came before the raise](own-write-called-off-a-raise.md).
-  The check needs `CAP_DAC_READ_SEARCH`, so the same goes for a mount that runs as root without it.
-- If the growth overlaps a `stat` on this host that finds the file shorter than the remembered size, or overlaps a truncate on this host, that reply can lower the size again for a moment.
+**What is left to the kernel.** If the serving process is frozen, or keeps crashing, for longer than its lease, nothing inflates the size. The kernel then ends these calls at the old size with no request:
+`if ((iov_iter_rw(iter) == READ) && (offset >= i_size)) return 0;` in `fuse_direct_IO` (`fs/fuse/file.c`).
 
-**Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the five tests after it in `testing/regressions/test_stale_kernel_state.py`, and
-`crates/meta/src/volume/tests/followers.rs`. `test_a_writers_descriptor_reaches_the_bytes_that_another_host_has_added` covers descriptors that also write.
-`test_reading_on_a_host_that_is_cut_off_does_not_stop_at_the_old_end` and
-`test_reading_without_roots_privileges_reaches_another_hosts_write_beside_an_unfinished_one` there are expected to fail.
+**Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the tests after it in `testing/regressions/test_stale_kernel_state.py`, and `test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back` in
+`testing/regressions/test_remembered_size.py`. `test_a_frozen_mounts_kernel_ends_an_asynchronous_read_at_the_old_size` there pins the limit.

@@ -1,6 +1,6 @@
 # The file position after an append is wrong
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** After another host had appended, the position after an `O_APPEND` write pointed into that host's record. The bytes were in the
 right place.
@@ -20,6 +20,7 @@ that function does `pos += nres;`, and it ends with `if (res > 0) *ppos = pos;`.
 - Raising the remembered size at each of the other hosts' appends still misses an append that overtakes this one. If every appender followed, each append would wait for all of them,
   and two hosts that are followed by one make 25 times fewer appends.
 
-Put an identifier in each record instead.
+**Under an exclusive `flock` or `fcntl` lock the position is right.** The mount gives the kernel the true size before it grants the lock. Before that, `tell()` was wrong for 199 records of 200.
+Without a lock, put an identifier in each record. In Linux 7.3.11 the limit is at `fs/fuse/file.c:1825` and `1764`.
 
-**Test.** `test_the_position_after_an_append_is_the_end_of_its_record` in `testing/regressions/test_stale_kernel_state.py`, whose case with `O_WRONLY` is expected to fail.
+**Test.** `test_the_position_after_an_append_is_right_under_a_lock` in `testing/regressions/test_remembered_size.py`. The test after it pins the limit.
