@@ -13,6 +13,8 @@ The lease had gone back by then, so the read brought the other host's later writ
 **Fix.** Only a truncate, a punch and the mount's own [settle](../settled-sizes.md) now make the kernel zero anything. A `stat`'s reply is voided, and a `chmod`'s carries the size that the kernel has.
 Each of the three keeps [a lease for pages](../leased-pages.md) until the kernel has finished, with no time limit, and answers with the size under that lease. If the file is not open for reading, its next `open` waits instead.
 
+A truncate can keep no lease while other hosts' earlier stores wait to be applied. If the file grows again before that truncate returns, a fault on its last page can give `SIGBUS`. No test has shown this.
+
 An earlier fix kept the lease for at most 5 s, and let a truncate go ahead of a `stat` after 0.25 s. A tester lost a synced write that way in one turn of 28.
 
 **What we tried.** A truncate that could keep no lease answered with its size rounded up to a page, so that the kernel zeroed nothing. But a `sendfile` right afterwards gave 4,096 bytes of a file of at most 72 in 5 of 53 tries.

@@ -20,6 +20,8 @@ pub struct KernelFile {
     /// The file must not be opened until the kernel has applied the last update. Either that zeroes part of a page, or its
     /// caller may not write the file, and so must not get to hold up other hosts' writes.
     pub must_precede_open: bool,
+    /// The last request whose answer makes the kernel zero part of a page.
+    pub zeroing_request: Option<u64>,
     /// The owner, the group and the mode at the last lookup. Only a predecessor release reads them, after a rollback.
     pub access: (u32, u32, u16),
     pub has_pages: bool,

@@ -201,6 +201,7 @@ impl InodeLock {
     pub fn needs_keeper(&self, is_inside_a_page: bool) -> bool {
         let has_pages = self.sizes.files.change(self.node, |file| {
             file.must_precede_open |= is_inside_a_page;
+            file.zeroing_request = is_inside_a_page.then_some(self.request);
             file.has_pages
         });
         (is_inside_a_page || has_pages == Some(true))

@@ -50,7 +50,11 @@ impl<'sizes> PageFit<'sizes> {
             return Ok(true);
         }
         let is_inside = self.bytes.start < remembered;
-        self.try_again(|| is_inside)
+        // The file has grown since a truncate that could keep no lease, and the kernel would zero the new bytes.
+        let would_be_zeroed = sizes.files.look(node, |file| {
+            matches!(file.size.update(), Update::Answered { request, .. } if Some(request) == file.zeroing_request)
+        });
+        self.try_again(|| is_inside && would_be_zeroed != Some(true))
     }
 
     /// Call under the lease, once `length` bytes have been read. Returns false if the read must start again.
