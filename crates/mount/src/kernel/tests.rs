@@ -149,10 +149,12 @@ fn a_page_is_written_back_after_a_crash_and_also_merged_after_a_handover() {
 #[test]
 fn no_record_outlives_its_node() {
     let first = Process::first();
-    let [forgotten, _, leaked, used] = ["a", "a", "b", "c"].map(|name| first.look_up(name, &file(0)));
+    let numbered = |inode| Attributes { inode: InodeId(inode), ..file(0) };
+    let [forgotten, _, leaked, used] =
+        [("a", 7), ("a", 7), ("b", 8), ("c", 9)].map(|(name, inode)| first.look_up(name, &numbered(inode)));
     first.files.forget(forgotten, 1);
     let second = first.crash();
-    second.look_up("c", &file(0));
+    second.look_up("c", &numbered(9));
     assert!(second.files.forget_inherited(leaked) && !second.files.forget_inherited(used));
     second.files.forget(forgotten, 1);
     second.files.forget(used, 2);
