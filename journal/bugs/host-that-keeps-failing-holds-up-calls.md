@@ -1,6 +1,6 @@
-# A host that keeps failing holds up other hosts' calls, and their upgrades
+# A host that keeps failing held up other hosts' calls, and their upgrades
 
-**Status:** open. **Kind:** broken promise. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** broken promise. **Area:** hangs and stalls.
 
 **How it showed.** `catena-test races --faults reset,meta,manager,storage,expiry,crash,upgrade --seed 837987` ended in three runs of four, after 1 to 13 minutes, when `catena remount` gave up after its 40 s.
 The old process went on serving, and no answer was wrong. The calls in flight were writes, truncates and `fallocate`s, which had waited for up to 33 s.
@@ -14,6 +14,7 @@ In the fourth run, which we stopped after ten minutes, meta logged what each cal
 claimed its leases from a new leader, or confirmed a file's new size. The waiting calls then wait for another lease. A failover meanwhile makes them wait for the host's claims again.
 An upgrade needs a moment without a call in flight, and such calls overlap.
 
-**No fix has been built.** Meta may take a host's leases only once they have run out, and each join renews them. It would have to refuse to renew the session of a host that owes it an answer. Until then, unmount a host that keeps failing, or turn it off.
+**Fix.** A mount's successive processes share one lease in which to make the claims that the first one owed. After that the latest session expires, although it has been heard. That is safe, because a client has no lease before its first join is complete.
+Notices of a new size had such a limit already. A new meta leader starts the count again. The run above has not been repeated.
 
-**Test.** `a_mount_that_is_heard_only_between_failures_does_not_hold_up_a_truncate_for_ever` in `crates/meta/src/volume/tests/takeovers.rs` is expected to fail.
+**Test.** `a_mount_that_is_heard_only_between_failures_does_not_hold_up_a_truncate_for_ever` in `crates/meta/src/volume/tests/takeovers.rs`.

@@ -68,6 +68,8 @@ pub struct Session {
     /// While the session has yet to join at `floor`: what it has claimed so far.
     pub(super) joining: Option<BTreeSet<InodeId>>,
     pub last_heard: Moment,
+    /// For a new session that has yet to make the claims that its predecessors owed: when the first of them was replaced.
+    pub(super) owes_claims_since: Option<Moment>,
     /// For a guest that has joined this leader: the credentials that its session and its holds count against.
     pub credentials: Option<CredentialsId>,
     /// The highest format level that the client knows.
@@ -305,6 +307,7 @@ impl Volume {
         let is_new = floor.is_none() && !self.sessions.table.contains_key(&client);
         if is_new {
             self.open_session(client)?;
+            self.session(client).owes_claims_since = self.claims_owed_by(&predecessors);
         }
         // A session that stays expired must inherit no waits, since it cannot expire again to end them.
         let may_inherit = |session: &Session| {
@@ -350,6 +353,7 @@ impl Volume {
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
+            self.session(client).owes_claims_since = None;
             self.drop_unclaimed(client, &claimed);
             self.session(client).withdraw_needless_size_notices();
             self.forget_unknown_holds(client);
@@ -457,6 +461,9 @@ impl Volume {
         let is_isolated = self.is_isolated(silence_of_all);
         if is_isolated {
             self.postpone_expiry(now);
+        }
+        if now >= self.sessions.no_expiry_before {
+            self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
         let gap = now - self.ticked;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use catena_types::ClientId;
+use catena_types::{ClientId, Moment};
 
 use super::Volume;
+use super::sessions::LEASE_EXPIRES_AFTER;
 
 const MAX_REPLACED_CLIENTS: usize = 1 << 16;
 
@@ -37,6 +38,21 @@ impl ReplacedClients {
 }
 
 impl Volume {
+    /// Since when a successor of these sessions owes their claims, if they still owe them to this leader.
+    pub(super) fn claims_owed_by(&self, predecessors: &[ClientId]) -> Option<Moment> {
+        let owing = predecessors.iter().filter(|&&it| self.sessions.is_unreclaimed(it));
+        owing.filter_map(|it| Some(self.sessions.get(it)?.owes_claims_since.unwrap_or(self.now.moment))).min()
+    }
+
+    /// A mount whose processes keep dying is heard, but must not hold up other hosts for ever. Such a session may expire at
+    /// any time, because a client has no lease until its first join is complete.
+    pub(super) fn successors_with_overdue_claims(&self) -> Vec<ClientId> {
+        let owed_since = |client| self.sessions.get(client)?.owes_claims_since;
+        let is_overdue =
+            |client| owed_since(client).is_some_and(|since| self.now.moment - since >= LEASE_EXPIRES_AFTER);
+        self.sessions.unreclaimed.iter().filter(|client| is_overdue(client)).copied().collect()
+    }
+
     /// Ends the session of a process that has exited. Its leases end, and the files that it was writing are
     /// fenced before their next use. Its successor gets its locks, and keeps its holds until it has claimed
     /// the ones that it needs. Until then it also keeps writers out of the files that may have [stores](super::stores).

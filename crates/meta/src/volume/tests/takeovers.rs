@@ -275,9 +275,7 @@ fn successors_that_die_before_they_answer_hold_up_an_announcement_for_no_longer_
     panic!("the announcement still waits");
 }
 
-// Known issue: host-that-keeps-failing-holds-up-calls
 #[test]
-#[should_panic(expected = "the truncate is still waiting")]
 fn a_mount_that_is_heard_only_between_failures_does_not_hold_up_a_truncate_for_ever() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
