@@ -36,6 +36,16 @@ If two of three servers stop at once, either the third may go on alone, or the o
 The price is that a cluster of three needs all three witnesses, or `catena trust`, after both survivors have restarted or been without a manager for 4 s. After a power cut its chains need that anyway.
 With five witnesses the same rule would make every restart of a large cluster wait for all five, so it is not used there.
 
+## Cost
+
+The median of 500 `mkdir`s on a lab of six servers, in ms, in three alternating runs. Both builds were development builds, on two cores of a heavily loaded machine, so only large differences would show.
+
+| Store | Before | After |
+|---|---|---|
+| Embedded | 6.9, 7.4, 7.2 | 5.6, 7.4, 7.7 |
+| etcd without TLS | 5.2, 4.0, 6.0 | 6.0, 3.7, 5.2 |
+| etcd as a new lab has it, which now includes TLS and access control | 8.5, 7.0, 6.1 | 7.4, 10.2, 8.6 |
+
 ## What remains
 
 - Below format level 5 nothing is stored, since the previous release would record elsewhere. A server then still asks every storage server, and waits only for those that are up or that chains wait for.

@@ -79,8 +79,10 @@ async fn talk(connection: Option<Connection>, input: &[u8]) {
         Script::Position(volume, position) => {
             // Volume 0 is being served, and would rightly stop.
             let volume = u16::from(volume) + 1;
-            let requests =
-                [storage::Request::RecordPosition { volume, position, target: None, is_latest: true }, storage::Request::Positions(volume)];
+            let requests = [
+                storage::Request::RecordPosition { volume, position, target: None, is_latest: true },
+                storage::Request::Positions(volume),
+            ];
             endpoint = &CLUSTER.server;
             (2, depths[2], requests.into_iter().flat_map(on_lane).collect(), None)
         }
