@@ -55,6 +55,11 @@ def test_syncfs_and_the_own_calls_of_a_covered_mount_do_not_wait_for_each_other(
             os.ftruncate(theirs, 2 * PAGE + turn % 3 * 1000)
             os.fstat(ours)
 
+    def keep_reading() -> None:
+        while True:
+            os.pread(theirs, 1, 0)
+
+    in_thread(keep_reading)
     outcomes = [call.outcome(100) for call in [in_thread(store_and_sync), in_thread(change)]]
     expect(outcomes == [None, None], f"the calls give {outcomes}")
 
