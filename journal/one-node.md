@@ -26,7 +26,9 @@ The kernel applies that reply without the file's lock, and checks no permission.
 kernel starts again. If another host keeps adding and removing the name, the second attempt could meet the same race, and
 the application would get the error. So the repeated lookup, if it finds nothing, returns the file that `CREATE` found.
 
-The mount cannot prove that this lookup belongs to the same call. It would not if the kernel refused the repeated walk at a
+We first used that file for one lookup only. The kernel can look a name up several times in one walk, and one run of the race in 18 still gave `ESTALE`.
+
+The caller must be seen in an `open` with `O_CREAT`. Even so, the mount cannot prove that the lookup belongs to the same call. It would not if the kernel refused the repeated walk at a
 directory, and the same thread reached the name within a second all the same. That takes two changes of the path and a removal of the name, all by
 other hosts. The alternative was to answer the `CREATE` while a settle holds the file's lock. It was not built, because nothing
 shows when the caller has applied the reply.

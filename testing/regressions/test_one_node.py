@@ -50,7 +50,7 @@ def test_hosts_that_create_and_open_one_name_never_get_an_error(lab: Lab, rival:
     def opener(host: int) -> Callable[[], None]:
         return lambda: os.close(os.open(lab.path(host, "name"), os.O_RDWR | os.O_CREAT))
 
-    errors = errors_of_race(disturb, disturb, *map(opener, (1, 1, 2, 2)), user=USER)
+    errors = errors_of_race(disturb, disturb, *map(opener, [1, 2] * 4), user=USER)
     expect(not errors, f"the calls give {errors}")
 
 

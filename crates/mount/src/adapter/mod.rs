@@ -316,6 +316,8 @@ impl Adapter {
         }
         if found.kind == Kind::Directory {
             self.lookup_runs.begin(header.pid);
+        } else {
+            self.retries.end(header.pid);
         }
         self.last_directories.note_getattr(header.pid, node, &found, parent);
         self.sizes.void_unless_same(node, found.size);

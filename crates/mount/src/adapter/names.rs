@@ -12,6 +12,7 @@ use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenOut, Rename2In, TransferIn, opcode,
 };
+use crate::fuse::caller::{self, SystemCall};
 use crate::kernel::lookup_runs::Earlier;
 use crate::kernel::nodes::Dentry;
 
@@ -44,7 +45,7 @@ impl Adapter {
             return Ok(reply);
         }
         let reply = self.entry(header, parent, name, |dentry| {
-            let found = self.find(header.pid, dentry);
+            let found = self.find(header, dentry);
             self.approvals.note_lookup(dentry, found.as_ref().ok());
             let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
             self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
@@ -60,15 +61,19 @@ impl Adapter {
         }
     }
 
-    fn find(&self, thread: u32, dentry: &Dentry) -> catena_client::Result<Attributes> {
+    fn find(&self, header: InHeader, dentry: &Dentry) -> catena_client::Result<Attributes> {
         let found = self.client.lookup(dentry.parent, &dentry.name);
-        let may_go_on = found.as_ref().is_ok_and(|it| matches!(it.kind, Kind::Directory | Kind::Symlink));
-        match (found, self.retries.take(thread, dentry, !may_go_on)) {
-            (Err(absent), Some(earlier)) if absent.errno() == libc::ENOENT => {
-                self.client.getattr(earlier).or(Err(absent))
-            }
-            (found, _) => found,
+        let Err(error) = &found else { return found };
+        if let Some(earlier) = self.retries.found_at(header.pid, dentry)
+            && error.errno() == libc::ENOENT
+            && self.inspections.run(header, move || caller::system_call(header.pid))
+                == Some(SystemCall::Create)
+            && let Ok(attributes) = self.client.getattr(earlier)
+        {
+            return Ok(attributes);
         }
+        self.retries.end(header.pid);
+        found
     }
 
     /// Whether the kernel could take a lookup of `inode` at `dentry` to show that a rename has nothing to do, although
@@ -187,7 +192,9 @@ impl Adapter {
             }
             match self.client.lookup(dentry.parent, name).errno() {
                 Ok(found) => {
-                    self.retries.expect(header.pid, dentry, found.inode);
+                    if found.kind == Kind::File {
+                        self.retries.expect(header.pid, dentry, found.inode);
+                    }
                     return Err(Errno::STALE);
                 }
                 Err(Errno::NOENT | Errno::STALE) => {}

@@ -205,6 +205,8 @@ pub enum SystemCall {
     OnDescriptor,
     /// `sendfile`, `splice` or `copy_file_range`.
     Splice,
+    /// `open` with `O_CREAT`.
+    Create,
     /// `fcntl` with `F_SETLKW`.
     AwaitProcessLock,
     Other,
@@ -303,6 +305,11 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_fcntl, &[_, command, ..]) if command as i32 == libc::F_SETLKW => {
             SystemCall::AwaitProcessLock
         }
+        (libc::SYS_openat, &[_, _, flags, ..]) if flags as i32 & libc::O_CREAT != 0 => SystemCall::Create,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_open, &[_, flags, ..]) if flags as i32 & libc::O_CREAT != 0 => SystemCall::Create,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_creat, _) => SystemCall::Create,
         (libc::SYS_renameat2, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_rename, &[old, new, ..]) => SystemCall::Rename { paths: [old, new] },

@@ -25,11 +25,15 @@ impl Retries {
         retries.insert(thread, (dentry, found, Instant::now()));
     }
 
-    /// Call for each lookup. Returns what the thread's `CREATE` has found at `dentry`.
-    pub fn take(&self, thread: u32, dentry: &Dentry, ends_path: bool) -> Option<InodeId> {
-        let mut retries = self.0.lock();
-        let is_expected = retries.get(&thread)?.0 == *dentry;
-        let (_, found, since) = (is_expected || ends_path).then(|| retries.remove(&thread))??;
-        (is_expected && since.elapsed() < RETRY_TIMEOUT).then_some(found)
+    /// What the thread's `CREATE` has found at `dentry`. The repeated call may look that name up several times.
+    pub fn found_at(&self, thread: u32, dentry: &Dentry) -> Option<InodeId> {
+        let retries = self.0.lock();
+        let (expected, found, since) = retries.get(&thread)?;
+        (expected == dentry && since.elapsed() < RETRY_TIMEOUT).then_some(*found)
+    }
+
+    /// The thread's call needs no more lookups of the name.
+    pub fn end(&self, thread: u32) {
+        self.0.lock().remove(&thread);
     }
 }
