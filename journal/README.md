@@ -74,6 +74,9 @@ that earlier entries use. These recur everywhere:
 | [A queue for each drive](drive-queues.md) | Containing a hung drive, and sharing a busy one among reads, writes and repair |
 | [A slow disk](slow-disks.md) | Keeping one slow drive from slowing a whole checkpoint |
 | [Media errors](media-errors.md) | Repairing unreadable sectors, in file data and in a drive's log |
+| [One check for each block](one-check.md) | A 64-bit hash from writer to reader, and how old chunks get it |
+| [A corrupt unfinished write](damaged-orphans.md) | Why it waits for every drive that may hold it |
+| [An index without room](full-index.md) | Opening and fencing on a full file system, and preallocating little |
 | [Drives that fill up, die and come back](drive-lifecycle.md) | Handling a full, failed or missing drive without restarting its server |
 
 ## The network
