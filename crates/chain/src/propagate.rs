@@ -221,6 +221,9 @@ impl Replica {
         let has_passed_check = std::mem::take(&mut pending.is_being_checked);
         if pending.aborting {
             step.actions.push(Action::Abort { chunk, version: pending.state.version });
+        } else if has_passed_check && step.now >= self.lease_until {
+            // The chain may have gone on without this replica, whose commit would then pass for a lost write.
+            self.undecided(step, chunk);
         } else if has_passed_check && self.is_member() && !self.is_frozen() {
             self.commit(step, chunk);
         } else {

@@ -51,7 +51,7 @@ pub struct Replica {
     pub(crate) me: TargetId,
     pub(crate) limits: Limits,
     pub(crate) chain: Chain,
-    lease_until: Moment,
+    pub(crate) lease_until: Moment,
     pub(crate) pending: BTreeMap<ChunkId, Pending>,
     pub(crate) queue: VecDeque<QueuedWrite>,
     /// Copies that are being written to the disk. They may finish after the join that fetched them has ended.

@@ -99,7 +99,7 @@ fn append_batches(path: &Path, steps: &[Step]) {
     let mut end = postcard::from_bytes(&TEMPLATE.rows[3]).unwrap();
     for step in steps {
         if let Step::Batch(batch_data, changes) = step {
-            end = log.append(end, batch_data, changes).unwrap().1;
+            end = log.append(end, log.pages(), batch_data, changes).unwrap().1;
         }
     }
 }

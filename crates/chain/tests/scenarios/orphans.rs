@@ -28,9 +28,9 @@ fn settle(holders: [Holder; 2]) -> Option<Answer> {
             .enumerate()
             .map(|(place, &(standing, fate))| (standing, (place < up).then_some(fate)));
         rig.drives[0].verdict = Some(Verdict::on_damaged_orphan(&Vec::from_iter(answers)));
+        rig.grant(0);
         rig.pass(SECOND);
     }
-    rig.grant(0);
     rig.read(0)
 }
 
@@ -64,6 +64,19 @@ fn while_an_orphan_waits_its_chunk_is_neither_read_nor_copied_and_other_chunks_a
     rig.drives[0].verdict = Some(Verdict::Drop);
     rig.pass(SECOND / 2);
     assert_eq!((rig.read(0), rig.notes(3)), (data("old"), vec![Note::CaughtUp]));
+}
+
+#[test]
+fn an_orphan_whose_check_outlasts_the_lease_is_committed_only_under_the_next() {
+    let mut rig = survivor_with_orphan();
+    rig.drives[0].is_stalled = true;
+    rig.pass(3 * SECOND);
+    rig.drives[0].is_stalled = false;
+    rig.pass(SECOND);
+    assert!(rig.drives[0].staged.contains_key(&CHUNK));
+    rig.grant(0);
+    rig.pass(SECOND);
+    assert_eq!(rig.read(0), data("new"));
 }
 
 #[test]
