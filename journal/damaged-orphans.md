@@ -19,5 +19,8 @@ Two cases need no wait. A holder that has provably lost nothing, and never stage
 ## What went wrong
 
 The check made the commit of every orphan asynchronous. We first committed whenever the check ended, if the replica still believed itself a member. The simulator's short campaign passed,
-but seeds 2000001505 and 2000002752 of 3,000 failed. A drive hung during the check, the operator trusted another, and the drive then committed its orphan.
+but seed 2000001505 of a longer one failed. A drive hung during the check, the operator trusted another, and the drive then committed its orphan.
 The manager took that for a lost acknowledged write. The commit now needs a lease.
+
+Two of 9,000 such seeds (2000002752 and 2000006262) still failed that check, which is that no loss is reported unless a drive lost something. There a member had committed long before it hung,
+and the operator then trusted a copy that was behind. So the manager's report was true, and the check does not allow for that.
