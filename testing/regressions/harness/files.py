@@ -7,6 +7,8 @@ import struct
 import tempfile
 from ctypes import c_int, c_long, c_size_t, c_ssize_t, c_void_p
 
+import pytest
+
 KIB, MIB = 1 << 10, 1 << 20
 PAGE, CHUNK = mmap.PAGESIZE, 4 * MIB
 MS_SYNC = 4
@@ -51,6 +53,8 @@ class Mapping:
     duplicated. An access that may give SIGBUS belongs in `in_process`."""
 
     def __init__(self, descriptor, length, offset=0, writable=True):
+        if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6):
+            pytest.skip("shared mappings need Linux 6.6")
         protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
         self.address = checked(libc.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, offset))
         self.length = length
