@@ -1,11 +1,13 @@
 //! What differs between the kernels that `make test-kernels` runs.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 
 use catena_mount::SharedMappings;
 use memmap2::MmapOptions;
 
-use crate::lab;
+use crate::page_cache::map;
+use crate::{lab, open};
 
 #[test]
 fn a_file_can_be_mapped_privately_on_any_kernel_and_shared_where_the_probe_says_so() {
@@ -20,4 +22,23 @@ fn a_file_can_be_mapped_privately_on_any_kernel_and_shared_where_the_probe_says_
         SharedMappings::Refused | SharedMappings::Broken => Err(Some(libc::ENODEV)),
     };
     assert_eq!(shared.map(|mapping| mapping.to_vec()).map_err(|error| error.raw_os_error()), expected);
+}
+
+/// Before Linux 6.16, `munmap` does not wait for the answers to its write-backs.
+#[test]
+fn another_host_reads_the_stores_to_an_old_file_once_munmap_has_returned() {
+    let (_lab, here, there) = lab();
+    for name in (0..5).map(|number| number.to_string()) {
+        let [here, there] = [&here, &there].map(|path| path.with_extension(&name));
+        fs::write(&there, "old").unwrap();
+        open(&there).set_modified(std::time::UNIX_EPOCH).unwrap();
+        let Some(mut mapping) = map(&open(&here)) else { return };
+        let (reader, mut found) = (File::open(&there).unwrap(), [0; 3]);
+        mapping[0] = b'n';
+        reader.read_exact_at(&mut found, 0).unwrap();
+        mapping[1..].copy_from_slice(b"ew");
+        drop(mapping);
+        reader.read_exact_at(&mut found, 0).unwrap();
+        assert_eq!(&found, b"new");
+    }
 }

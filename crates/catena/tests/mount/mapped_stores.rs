@@ -81,7 +81,8 @@ fn stores_that_cannot_be_merged_fail_every_sync_and_overwrite_nothing() {
         let found = fs::read(&paths[1]).unwrap();
         assert_eq!(found, if errors[1] == fine { b".b.." } else { b"a..." }, "{errors:?}");
         assert!([[fine, fine], [fine, failed], [failed, fine]].contains(&errors), "{errors:?}");
-        errors.contains(&failed)
+        // Before Linux 6.16 a host has such a page only while it owns the file, so nothing can collide.
+        errors.contains(&failed) || !catena_lab::kernel_is_at_least(6, 16)
     });
 }
 
