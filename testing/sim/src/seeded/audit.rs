@@ -184,7 +184,9 @@ impl Cluster {
                 Ok(false)
             }
             (Some(Record::Chain(after)), Some(Record::Chain(before))) => {
-                let is_unharmed = self.destruction.targets.is_empty();
+                // A member that the operator has replaced may return with a write that it had committed alone.
+                let is_unharmed = self.destruction.targets.is_empty()
+                    && !self.destruction.deposed_in.contains_key(&after.id);
                 if after.has_lost_writes && is_unharmed {
                     return Err(format!("no drive lost anything, but the manager says so: {after:?}"));
                 }
