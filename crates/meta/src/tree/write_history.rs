@@ -16,6 +16,8 @@ use super::{Change, Inode, Tree};
 pub const NOW: u64 = u64::MAX;
 /// Beyond this many, a file's oldest snapshots count as having the age of a newer one.
 const MAX_MILESTONES: usize = 8;
+/// While a doubt is open, that could put a snapshot in doubt which has been readable so far.
+const MAX_MILESTONES_IN_DOUBT: usize = 128;
 
 /// Where a file's last write epoch ended, and its [`WritePattern`]. Every inode has one, so the two share a word. The default
 /// is for a file with no record.
@@ -142,13 +144,14 @@ impl Tree {
         let mut history = self.write_histories.get(&inode).cloned().unwrap_or_default();
         let milestones = &mut history.milestones;
         milestones.push(milestone);
-        if milestones.len() > MAX_MILESTONES {
+        let limit = if self.doubts.count() > 0 { MAX_MILESTONES_IN_DOUBT } else { MAX_MILESTONES };
+        while milestones.len() > limit {
             let is_for_doubt = |&position: &usize| {
                 let after =
                     position.checked_sub(1).map(|before| milestones[before].epoch).unwrap_or_default();
                 self.doubts.noticed().any(|epoch| after < epoch && epoch <= milestones[position].epoch)
             };
-            let position = (0..MAX_MILESTONES).find(|it| !is_for_doubt(it)).unwrap_or(0);
+            let position = (0..limit).find(|it| !is_for_doubt(it)).unwrap_or(0);
             let (dropped, next) =
                 (milestones.remove(position).last_write, &mut milestones[position].last_write);
             *next = next.at_most(dropped.pattern());
