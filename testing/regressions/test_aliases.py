@@ -1,4 +1,4 @@
-"""A file that has two FUSE nodes on one host, after another host renamed it or ran chmod, is one file."""
+"""A file that one host opens both before and after another host's rename or chmod is one file."""
 
 import fcntl
 import itertools
@@ -13,7 +13,6 @@ from harness import (
     checked,
     expect,
     in_thread,
-    known_issue,
     libc,
     read_file,
     write_file,
@@ -150,8 +149,6 @@ def test_sendfile_of_the_last_page_ends_whichever_other_nodes_have_pages(lab):
         expect(sent == 1, f"sendfile of the last byte gives {sent}")
 
 
-# Nothing decides which call's part comes next.
-@known_issue("long-calls-are-split", sometimes=True)
 def test_appends_of_20_mib_through_two_nodes_are_each_stored_in_one_piece(lab):
     lab.up()
     *descriptors, there = opened_twice(lab, "log", renamed)
