@@ -547,13 +547,14 @@ def test_a_repair_takes_no_block_of_a_write_that_the_chain_went_on_without(lab):
 
     def trust():
         lab.admin("trust", "--drives-are-current", check=False)
-        return later.has_ended(2)
+        lab.admin("accept", "--all", check=False)
+        return attempt(write_file, lab.path(0, "file"), os.urandom(2 * BLOCK), 6 * BLOCK, seconds=2) is None
 
-    later = in_thread(write_file, lab.path(0, "file"), os.urandom(2 * BLOCK), 6 * BLOCK)
-    wait_until(trust, "the chain takes writes", 60)
-    later.result()
+    wait_until(trust, "the chunk takes writes", 60)
     for server in others:
-        corrupt(lab, server, kept, 0)
+        # A resync may have left an earlier copy in free space.
+        while lab.find_on_drive(server, kept[:64]) >= 0:
+            lab.flip_bit(server, kept[:64])
     assert isinstance(attempt(read_file, lab.path(1, "file"), 0, BLOCK), OSError)
     lab.each("start", tail)
     is_taken = eventually(lambda: attempt(read_file, lab.path(1, "file"), 0, BLOCK) == dropped[:BLOCK], 8)
