@@ -42,7 +42,7 @@ def test_a_seek_finds_the_end_of_a_shortened_file_whose_pages_are_being_dropped(
             os.pwrite(overwriting, b"y", 0)
             time.sleep(0.001)
 
-    in_process(load)
+    loading = in_process(load)
     in_process(overwrite)
     deadline = time.monotonic() + 8
     while time.monotonic() < deadline:
@@ -50,6 +50,7 @@ def test_a_seek_finds_the_end_of_a_shortened_file_whose_pages_are_being_dropped(
             os.ftruncate(truncating, size)
             end = os.lseek(seeking, 0, os.SEEK_END)
             expect(end == size, f"a file of {size} bytes ends at {end}")
+    expect(not loading.has_ended(), "a load inside the file gives SIGBUS")
 
 
 def test_a_seek_finds_the_end_of_a_shortened_file_after_a_crash(lab):
