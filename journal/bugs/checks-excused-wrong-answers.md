@@ -1,6 +1,6 @@
 # Checks excused wrong answers, or skipped themselves
 
-**Status:** partly fixed. **Kind:** broken promise. **Area:** other.
+**Status:** fixed. **Kind:** broken promise. **Area:** other.
 
 **How it showed.** It was found by reading the tests, and their history.
 
@@ -18,13 +18,15 @@ A write [beside a healthy host's descriptor for writing](healthy-host-hears-of-a
 Meta's simulation and its fuzzer report descriptors for writing. The simulation checks that no owner buffers beside one, or unknown to meta, and caught each of four mistakes that we planted by hand. None of this uncovered a bug.
 `catena-test upgrade --python` never started its Python processes, so all their calls failed. It now starts them.
 
-**What remains.**
+While a host's write is in doubt, the races now also check its holes and its ends of file, unless a doubtful punch or truncate explains them. A run fails if over 2% of its rounds, plus five, are undecided.
+Chaos replaces no mapped read by a `pread`. In a file that shrinks, zeros and failed pages must lie past the end at some moment of the call.
 
-- While a host's write is in doubt, the races do not check the holes, the sizes and the doubtful writes that this host sees. They pass the rounds that they cannot decide, and only count them.
-- In chaos, a mapped read of a file that can shrink is replaced by a `pread` if it fails or ends in zeros. The races check those.
-- CI runs chaos with `--ignore-stalls`, because its machine is too busy to keep time. A call that hangs still fails it.
-- CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build. The simulator has no restore. Restores are tested on real clusters.
+**What the checks still leave out.** None of this excuses an answer that was looked at.
 
-**Test.** `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs` is expected to fail. For the fixes, the test before it and
+- The races do not check where a host sees its own doubtful writes.
+- CI runs chaos with `--ignore-stalls`, because [some stalls exceed their targets](some-stalls-exceed-their-targets.md). A call that hangs still fails it.
+- CI leaves out `many_more_crashes`, which had not ended after 25 minutes of processor time in a test build.
+
+**Test.** `a_mapping_may_show_zeros_or_fail_only_past_the_end` in `testing/chaos`. `a_host_whose_write_is_in_doubt_must_not_read_false_holes` in `testing/races/src/check/tests.rs`, the test before it and
 `many_concurrent_changes_that_are_seen_late_or_never_get_a_verdict` there, `a_short_silence_excuses_no_error` and `a_woken_host_must_not_read_its_old_buffer` in
 `testing/chaos`, `no_owner_buffers_unknown_to_meta_or_beside_another_clients_descriptor` in meta's simulation, and `a_large_append_does_not_follow_one_that_is_lost` in `crates/catena/tests/files/leases.rs`.
