@@ -7,53 +7,21 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [An old copy of etcd is served while all the witnesses of its last change are away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
-| [Python: an exit can leave an unclosed compressed file unreadable](python-exit-leaves-a-compressed-file-unended.md) | lost data |
-| [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
-| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
-| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
-| [A restore does not notice a truncation once the file has grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
-| [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [A store past the end of a file can survive its growth through an alias](store-past-the-end-survives-growth.md) | wrong answer |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
-| [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
-| [A host that keeps failing holds up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
-| [`sendfile` into a file that another host has extended gives `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 
 ## Partly fixed
 
 | Bug | Kind |
 |---|---|
-| [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
-| [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
-| [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
-| [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
-| [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
-| [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
-| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
-| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
-| [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
-| [Calls that the kernel splits tear chunks and interleave appends](long-calls-are-split.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
-| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
-| [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
-| [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
-| [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
-| [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
-| [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
-| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
-| [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
-| [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
-| [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
-| [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
@@ -62,21 +30,36 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
-| [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
-| [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
-| [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
-| [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refused had already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
-| [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
+
+## Kernel limit
+
+| Bug | Kind |
+|---|---|
+| [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
+| [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
+| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
+| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
+| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
+| [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
+| [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
+| [Before Linux 6.6, every shared mapping fails with `ENODEV`](shared-mappings-fail-before-linux-6-6.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
+
+## Not a bug
+
+| Bug | Kind |
+|---|---|
+| [Python: an exit can leave an unclosed compressed file unreadable](python-exit-leaves-a-compressed-file-unended.md) | lost data |
+| [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
 
 ## Fixed
 
@@ -84,6 +67,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
+| [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
+| [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
 | [During an upgrade, a `chmod` or a `stat` zeroed another host's later write](chmod-zeroed-a-later-write-during-an-upgrade.md) | lost data |
@@ -95,7 +80,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
+| [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
+| [With pages of 64 KiB, freeing a buffer zeroed the next one](freeing-a-buffer-zeroed-its-neighbour.md) | lost data |
 | [A host that had been frozen redid a shared write over another host's synced bytes](frozen-host-redid-a-shared-write.md) | lost data |
 | [Python: a transaction committed an open text file as empty](fsspec-commit-emptied-an-open-text-file.md) | lost data |
 | [Python: closing a compressed file hid dropped writes](fsspec-compressed-file-hid-dropped-writes.md) | lost data |
@@ -106,11 +93,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a transaction could leave files under their hidden names](fsspec-transaction-left-files-uncommitted.md) | lost data |
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
+| [A full cluster drops writes that it has accepted](full-cluster-drops-accepted-writes.md) | lost data |
 | [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
+| [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
 | [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |
@@ -121,6 +110,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
+| [An old copy of etcd was served while all the witnesses of its last change were away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
 | [After a power cut, meta served an old copy of etcd before the chains were found unproven](old-copy-was-served-before-chains-were-unproven.md) | lost data |
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
@@ -179,6 +169,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
 | [A slice of a file that was sized first changed neither `mtime` nor `ctime`](buffered-slice-leaves-the-times-unchanged.md) | wrong answer |
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
+| [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
@@ -186,6 +177,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
+| [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
@@ -194,6 +186,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
+| [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
+| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
@@ -209,10 +203,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
 | [Python: a read into a mapping of the bytes that it read shifted them twice](read-into-a-mapping-of-its-own-bytes-shifted-them.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
+| [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
+| [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
+| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
+| [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
+| [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
+| [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
+| [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
@@ -220,7 +221,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
+| [The status says healthy during an outage, and overstates the free space](status-understates-trouble.md) | wrong answer |
+| [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
+| [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
+| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
@@ -245,13 +250,16 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One volume's writer could fill the drives' indexes, whatever its quota](limited-writer-filled-the-indexes.md) | security |
 | [A user's link steered root's `snapshot restore` into another user's files](link-steered-roots-snapshot-restore.md) | security |
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
+| [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
 | [Python: a move between volumes let other users open a private file's copy](python-move-exposed-a-private-file.md) | security |
 | [A reader of truncated files could fail a snapshot, and hold up its tree's writers for 30 s](reader-failed-a-snapshot.md) | security |
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
+| [`catena credentials revoke` accepted a mistyped ID without a word](revoke-accepted-a-mistyped-id.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
 | [A user who starved her own thread could take all of a mount's threads](starved-caller-took-all-the-threads.md) | security |
+| [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
 | [A user could keep `catena remount` from the supervisor](user-keeps-remount-from-the-supervisor.md) | security |
 | [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
@@ -269,13 +277,16 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
 | [One corrupt block and a rejoin blocked a chunk for ever](corrupt-block-and-rejoin-blocked-a-chunk.md) | hang or crash |
+| [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
 | [If the recovery table had ever been full, the next crash ended the mount](crash-after-a-full-recovery-table-ends-the-mount.md) | hang or crash |
 | [A mount that kept crashing held up other hosts' writes that extended its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
+| [A current etcd was never compacted, filled up, and stopped the cluster](current-etcd-was-never-compacted.md) | hang or crash |
 | [A host that died in a large append blocked another host's writes without limit](dead-appender-blocked-writes.md) | hang or crash |
 | [A dead serving process kept the metrics port](dead-process-keeps-the-metrics-port.md) | hang or crash |
 | [After `catena restore table`, a drive with a leftover copy could not be drained](drain-never-ends-after-a-table-restore.md) | hang or crash |
 | [`drain --wait` never returns for a server with a failed drive](drain-waits-for-a-failed-drive.md) | hang or crash |
 | [A drive on a full file system did not reopen](drive-on-a-full-file-system-did-not-reopen.md) | hang or crash |
+| [etcd 3.5 did not start with Catena's settings](etcd-3-5-did-not-start.md) | hang or crash |
 | [Replacing expired credentials made every meta server exit](expired-credentials-stopped-every-meta-server.md) | hang or crash |
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
@@ -323,6 +334,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A search for the files on lost chains stalled meta](search-for-lost-files-stalled-meta.md) | hang or crash |
 | [`sendfile` of a file's last page could give `EINTR` for ever](sendfile-of-the-last-page-never-ended.md) | hang or crash |
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |
+| [A server that listened on IPv6 could not reach etcd on IPv4](server-on-ipv6-could-not-reach-etcd.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |
@@ -331,6 +343,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
+| [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
 | [A write-back at the largest offset overflowed](write-back-at-the-largest-offset-overflowed.md) | hang or crash |
@@ -346,6 +359,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [Chaos rejected a store that other hosts saw only after its `msync`](chaos-saw-a-store-late-on-another-host.md) | broken promise |
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
+| [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
 | [A lost block could not be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
@@ -355,11 +369,15 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
+| [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [Python: a transaction locked a file's group out](fsspec-transaction-locked-out-the-group.md) | other |
+| [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
+| [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
+| [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
@@ -373,6 +391,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
+| [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
@@ -387,14 +406,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Races took a long search for a call that hangs](races-took-a-long-search-for-a-hang.md) | broken promise |
 | [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
+| [A rebuild fills the drives, and checkpoints fail](rebuild-fills-the-drives.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
+| [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
+| [`sendfile` into a file that another host has extended gives `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |

@@ -1,4 +1,4 @@
-"""The expected failures, the open bugs in journal/bugs and the README's known issues must match."""
+"""The expected failures, the open bugs in journal/bugs and the lists of known issues must match."""
 
 import os
 import re
@@ -56,9 +56,15 @@ def test_every_open_bug_has_a_mark_or_says_why_no_test_can_show_it():
     assert sorted(testable - marked_slugs()) == []
 
 
-def test_the_readme_names_exactly_the_open_bugs():
-    known_issues = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", known_issues)) == open_entries().keys()
+def test_the_known_issues_are_exactly_the_open_bugs_and_the_readme_has_the_worst():
+    readme = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    worst, others = (
+        set(re.findall(r"journal/bugs/([\w-]+)\.md", text))
+        for text in (readme, (REPOSITORY / "docs/known-issues.md").read_text())
+    )
+    assert worst | others == open_entries().keys()
+    is_grave = re.compile(r"\*\*Kind:\*\* [^.]*(lost data|wrong answer|security)").search
+    assert {slug for slug, text in open_entries().items() if is_grave(text)} <= worst
 
 
 def test_the_index_is_current(capsys):
