@@ -26,7 +26,7 @@ fn first_join(client: ClientId, predecessors: &[ClientId]) -> Request {
     })
 }
 
-fn open(inode: InodeId, locked: bool) -> Claim {
+pub(super) fn open(inode: InodeId, locked: bool) -> Claim {
     Claim {
         inode,
         serial: Serial(0),
@@ -56,7 +56,12 @@ impl Rig {
         }
     }
 
-    fn take_over(&mut self, client: ClientId, predecessors: &[ClientId], claims: Vec<Claim>) -> Joined {
+    pub(super) fn take_over(
+        &mut self,
+        client: ClientId,
+        predecessors: &[ClientId],
+        claims: Vec<Claim>,
+    ) -> Joined {
         let floor = self.begin_takeover(client, predecessors);
         self.join(client, Some(floor), claims)
     }
