@@ -176,6 +176,8 @@ that earlier entries use. These recur everywhere:
 | [Controlling the kernel's size](settled-sizes.md) | Settles and voided replies, in place of a model of every size that the kernel might have |
 | [The cost of the fixes](cost-of-the-fixes.md) | The training job before and after the bug fixes |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
+| [Stores across hosts](stores-across-hosts.md) | Why a file's age cannot change an answer: locks carry stores, and meta says which were overtaken |
+| [Running programs](running-programs.md) | `ETXTBSY` across hosts, at no cost to other opens |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
 
 ## Python

@@ -17,6 +17,8 @@ The kernel does not tell the mount of a store, or even of `mmap`. All that the m
 | Always a cached lease | Readers share. But hosts that store to one page all start from the same copy, and their stores collide. |
 | **Ownership if the file is open for writing and has changed in the last 30 s** | Hosts that fill a file take turns, and hosts that read an old one share. Only the first stores to an old file need [the merge](mapped-stores.md), which therefore stays. |
 
+That choice later proved to decide answers too. [Stores across hosts](stores-across-hosts.md) has the cure.
+
 An owner of pages starts as synced, so its death does not make another host's `fsync` fail.
 
 When a cached lease is recalled, its holder may find modified pages. It then asks for ownership ahead of the call that caused the recall,
@@ -29,7 +31,7 @@ A drop waits in the kernel for each page that is being read or written back.
 - A page read may be waiting for the very lease that the drop is giving back. The drop goes around it, and it starts again under the next lease.
 - Waiting page reads could fill the kernel's queue, so [their read-ahead is made to fail](bugs/read-ahead-blocks-a-drop-of-pages.md), or is kept out of it.
 - A write-back may need ownership. During a drop it is queued, and answered [once other hosts' reads wait for it](bugs/read-after-munmap-misses-stores.md). It then counts as an unsynced write.
-- The kernel writes nothing back during a truncate, which itself gives the lease back. That drop is waited for only 0.25 s, and the truncate then [takes the file back ahead of other hosts](bugs/mapping-stays-stale-on-a-cut-off-host.md).
+- The kernel writes nothing back during a truncate. That drop used to be waited for only 0.25 s. Now [the truncate goes first, and keeps the file](stores-across-hosts.md).
 
 Page reads get a turn of 25 ms once their lease is wanted, so that both sides make progress. The kernel drops modified pages one request
 at a time, so a writer can wait long for a drop: up to 18 s behind 600 threads that stored all over 150 MiB, on an overloaded machine.

@@ -1,6 +1,6 @@
 # A mapping can stay stale on a host whose mount is frozen or dead
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Long after the host's lease had ended, and another host had overwritten and synced the file, a mapping still gave the old
 bytes.
@@ -15,20 +15,16 @@ open files when the serving process has died, or has not run by then. It goes ar
 
 A mapping was also stale during its own host's truncate, with no fault. The kernel writes no page back then (`fuse_set_nowrite`), so a drop cannot finish, and the truncate gave
 the lease back all the same. Now such a truncate releases its lease in the very call that changes the size (`then_own`). That call goes ahead of the others that wait, and its reply grants ownership.
-Recalls wait until the truncate has returned and the drop has ended. Wherever a lease still goes back with its drop unfinished, the serving process first goes around the modified pages.
+Recalls wait until the truncate has returned and the drop has ended. Limits of 0.25 s, 15 s and 60 s used to give the lease back with the drop unfinished. [They are gone](../stores-across-hosts.md).
 
-**Cost.** Other hosts wait for such a truncate and its drop, for up to 15 s. Going around takes a thread for each page, up to 1,024 in all, but an owner's truncate no longer needs it.
+**Cost.** Other hosts wait for such a truncate and its drop. If another host has unsynced stores too, the truncate gives `ETXTBSY`.
 
-**What remains.** A load of a mapped page does not enter the kernel, and FUSE gives pages no expiry time. A new fault on a cached page makes no request either: `fuse_file_vm_ops` has `.fault = filemap_fault` and `.map_pages = filemap_map_pages`.
-So some process of the mount must run to stop it. Pages stay if the supervisor is frozen or
-killed too, and for a moment after a whole machine thaws.
-In `mm/truncate.c`, `invalidate_inode_pages2_range` runs `folio_lock(folio);` and `folio_wait_writeback(folio);` for each page in turn, and cannot skip one. So going around costs threads and time:
-4 to 6 s for 1,000 modified pages on a machine that was 20 times overloaded. It stops at about a hundred modified pages. With more, a mapping can be stale until its host's truncate returns if:
+**The kernel's part.** A load of a mapped page does not enter the kernel, and FUSE gives pages no expiry time. A new fault on a cached page makes no request either:
+`fuse_file_vm_ops` has `.fault = filemap_fault` and `.map_pages = filemap_map_pages` (`fs/fuse/file.c:2609` in 6.12.124).
+So some process of the mount must run to stop it. Pages stay if the supervisor is frozen or killed too, and for a moment after a whole machine thaws.
 
-- two hosts that both have modified pages truncate the file at once;
-- the truncate takes over 15 s, or the meta leader is of the last release;
-- the host does not own the file, and the truncate is refused, or must first apply earlier write-backs;
-- a read on the same host gets a lease while the truncate is on its way to meta, and that lease's recall overtakes the reply.
+`invalidate_inode_pages2_range` in `mm/truncate.c` waits for each modified page in turn, and cannot skip one. While no process serves write-backs, the supervisor spends a thread on each,
+and stops at about a hundred. Pages behind those stay until the serving process runs again.
 
-**Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`. Its case with a frozen
-supervisor is expected to fail. `test_a_mapping_is_current_while_its_host_truncates_the_file` in `testing/regressions/test_mapped_stores.py` shows the truncate.
+**Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.
+`test_a_load_of_a_cached_page_needs_no_process_of_the_mount` in `test_kernel_limits.py` pins the kernel's part.

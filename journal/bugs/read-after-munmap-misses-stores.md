@@ -1,6 +1,6 @@
 # Another host's read just after `munmap` can miss the stores
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A program stored to a mapping, called `munmap` without `msync` or `close`, and had another host read the file. The read gave the old bytes.
 The stores arrived a moment later. This needs a drop of the pages at that time, or a write-back that waits for over 2 s, and came with [the lease for pages](../leased-pages.md).
@@ -13,23 +13,25 @@ safe while this host owns the file. It does not own it if the file was unchanged
 **Fix.** Waiting for ownership would not do, because two hosts would wait for each other's drop. So under a cached lease, the answer waits until nobody can read
 without the stores. Meta says so (`CheckReadersWait`) once each other holder has given its lease back, or is itself waiting to write back. Such a host reads
 nothing until it has applied its stores and given the ownership up again, and meta puts new readers behind all of them.
-A truncate that leaves a drop unfinished takes ownership before it returns.
+A truncate under modified pages gets ownership with its reply. That wait had a limit of 20 s, and now has none.
 
 If two hosts had stores at once, one's `munmap` returned before the other's drop had ended, and a *mapping* there still showed the old bytes. Neither can wait for the other's whole drop, which needs the answers.
 So each now leaves only its first write-back unanswered, which keeps `munmap` waiting, drops all its other pages, and tells meta. That write-back is answered when every such host has done so.
 
-**What remains.** `msync`, `fsync` and `close` are enough in all of these cases.
+Before Linux 6.16, `munmap` does not wait for the answers at all (until commit `0c58a97f919c`). Another host read the old byte 15 times of 15 on 6.12, with no fault.
+On those kernels, the pages of a file that is open for writing are now read only under ownership, and a drop also waits for the write-backs that the kernel has queued.
 
-- A host that is cut off until its lease ends must drop its pages, and so answer their write-backs. Failing them would lose the stores.
-  Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited, and with one modified page so did a load through another mapping, because a drop
-  unmaps a page before it locks it. But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too.
-  That trades one stale read for another, so it was not kept.
-- The answer is also given after 20 s, and under a meta leader of the last release. A new leader does not know which requests were to go first.
-- If two hosts have stores at once, the pages of the unanswered write-back stay a moment longer. `sendfile` can read them, and so can a load if they are over about a hundred.
-  Other pages stay if their drop stalls for a second, as it does during a truncate on that host.
+**The kernel's part.** It reports no first store: `fuse_page_mkwrite` sends no request (`fs/fuse/file.c:2591` in 6.12.124). And `munmap` cannot fail: `fuse_vma_close` returns `void` (line 2568).
+The mount can delay `munmap` only by holding a write-back, whose pages then cannot be dropped. So there are two cases in which it must let go. `msync`, `fsync`, `close` and an unlock are enough in both.
 
-**Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out. Its write-backs meanwhile
-take places in the kernel's queue, which all files share.
+- A host that is cut off until its lease ends must drop its pages. Its stores arrive when it returns, or are [reported as dropped](late-store-replaced-a-synced-write.md).
+  Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited.
+  But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too. So that was not kept.
+- If another host has unsynced stores to the file too, each holds a write-back for the other. That host's `read` waits, but its held pages stay a moment longer.
+  So do its other pages if it is truncating the file, since its kernel then writes none back (`fuse_set_nowrite`).
 
-**Test.** `test_another_host_sees_the_stores_after_munmap`, `test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_hosts_munmap` and `test_every_host_sees_the_stores_after_munmap_during_a_drop` in
-`testing/regressions/test_mapped_stores.py`. `test_another_host_sees_the_stores_after_munmap_on_a_host_that_stays_cut_off` is expected to fail.
+**Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out.
+Before Linux 6.16, hosts that open a file for writing and only read its mapping take turns.
+
+**Test.** `test_another_host_sees_the_stores_after_munmap` and the four tests after it, in `testing/regressions/test_mapped_stores.py`.
+`test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later` pins the kernel's part.

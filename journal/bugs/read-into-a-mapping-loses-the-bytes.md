@@ -1,6 +1,6 @@
 # A `read` into a shared mapping can lose the bytes
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** lost data. **Area:** the kernel's cache.
 
 **How it showed.** `file.readinto(memmap[a:b])` returned the full count, `msync` succeeded, and the file had zeros. A `stat` of the target
 on the same host was enough.
@@ -8,37 +8,25 @@ on the same host was enough.
 **Found by.** An independent review of the mount.
 
 **Cause.** The kernel pins a read's buffer, and copies the reply into those pages later. `invalidate_inode_pages2` takes even a pinned page
-out of the file. The mount had pages dropped at every `open`, and at every change of the modification time. Another host's use of the file
-still drops them, and so does another `mmap` on this host.
+out of the file. The mount had pages dropped at every `open`, and at every change of the modification time. So did any use of the file by another host.
 
-**Fix.** Pages are no longer dropped at an `open` or a `stat`. After a drop or a write-back, the mount inspects each thread's next read. If
-its buffer is in a mapping whose pages have been dropped meanwhile, the read fails with `EINTR` and can be repeated.
+**Fix.** Pages are no longer dropped at an `open` or a `stat`. From Linux 6.16 on, another host's read [has them written back, and drops none](../stores-across-hosts.md).
 
-A hidden caller's read, or an asynchronous one, cannot be inspected. But a pin marks the page as modified, so a drop must first write it back.
-The mount holds that write-back until the reads in progress have been answered, and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`).
-If the page is unchanged, a read may still be pinning, so page reads are first let finish. A read that outlasts the hold (5 s, or the lease) fails
-with `EINTR`, but only if as many unchanged pages as it fills have been written back. The code is `mount/src/kernel/pinned_pages.rs`.
+After a drop or a write-back, the mount inspects each thread's next read. If its buffer is in a mapping whose pages have been dropped meanwhile, the read fails with `EINTR` and can be repeated.
+An asynchronous read's buffer cannot be found. But a pin marks the page as modified, so a drop must first write it back. If the caller maps the file, the mount holds that write-back until the read has been answered,
+and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`). A read that outlasts the hold fails with `EINTR`. The code is `mount/src/kernel/read_buffers.rs`.
 
-**Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's
-`/proc/PID/maps`. A write-back can wait 10 ms if a page is unchanged, and up to 5 s for a hidden caller's stalled read of any file. Short needless holds take at most
-a fifth of a drop's time: another host's read behind 64 MiB of stored zeros took 0.6-0.7 s, against 0.4-0.8 s. A drop that meets an unchanged page can let another 34 MiB of pages be read, and must drop those too.
+On a badly overloaded machine, `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` once reported a loss with `EIO`. It has not been reproduced. Reading the code shows one way to it.
+A write-back between the pin and the reply leaves the page clean, and only the caller marks it as modified again, when it next runs. Drops waited for the reply alone, so one could take the filled page from a caller that had no core.
+They now wait until that caller has run. In that test, the other host's reads also no longer drop anything.
 
-**What remains.** `struct fuse_read_in` has no address, and nothing tells the mount of a pin. So the bytes can still be lost in a drop:
+**Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's `/proc/PID/maps`. A drop can wait 5 s for a stalled asynchronous read.
 
-- if the read is an `O_DIRECT` read of another file system, of which the mount hears nothing;
-- if a hidden or asynchronous read is still pinning its buffer when the hold ends. One thread that filled 32 MiB beside another host's constant reads
-  lost a few pages in 3 runs of 16, and used to in most runs. With four threads, most runs still lose pages;
-- if such a read begins in the pause after a needless hold, or stalls for over 5 s with a buffer that was already modified;
-- if it waits for a lease for over 1 s, or for 20 ms if it reads the mapped file itself. It may then be waiting for the drop;
-- for any such read before Linux 6.16, which can drop a page before its write-back has been answered.
+**The kernel's part.** Nothing tells the mount of a pin. `invalidate_complete_folio2` (`mm/truncate.c:574` in 6.12.124) removes a page and never looks at its references,
+and `fuse_file_mmap` drops all pages at every `mmap`, with no request (`fs/fuse/file.c:2647`). Another host's write or writable mapping needs a drop too. Such a drop loses the bytes of:
 
-On a badly overloaded machine, the visible caller's case of `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` failed once: its `msync` reported such a loss with `EIO`.
-We have not traced that, and do not know whether bytes were lost, or a read that had been refused and repeated was reported needlessly.
-
-Refusing every read that overlaps a drop would fail unrelated programs.
-
-The mount cannot prevent such a drop. In `mm/truncate.c`, `folio_unmap_invalidate` unmaps the page, has it written back (`folio_launder`) and removes it, and never looks at its references.
-In `fs/fuse/file.c`, `fuse_file_mmap` runs `invalidate_inode_pages2(file->f_mapping);` at every `mmap` of a file with `FOPEN_DIRECT_IO`, with no request.
+- an `O_DIRECT` read of another file system, of which the mount hears nothing;
+- an asynchronous read that is still pinning its buffer, and so has sent no request.
 
 **Reporting the loss.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
 When a write-back has an unchanged page, a thread of the mount opens the file through the mount point, and *keeps* that write-back's pages and the following ones in a pipe (`mount/src/kernel/kept_pages.rs`).
@@ -58,11 +46,11 @@ Without `CAP_SYS_RESOURCE`, which the test machine lacks, a pipe of 32 MiB gave 
 The loss is still silent:
 
 - to loads and reads before the sync;
-- if the program had modified every page of the buffer since its last write-back, or had punched that range while the file was open;
+- if the program had modified every page of the buffer since its last write-back, or the buffer lies between holes that it has punched inside pages;
 - beyond that share of the time, or once 32 MiB of later pages have been kept;
 - if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
-- before Linux 6.16, without root, or with the `/proc` of a container, which omits other programs' leases.
+- before Linux 6.16.
 
-**Test.** The `test_a_read_into_a_mapping_*` cases and `test_a_hidden_callers_stalled_read_outlasts_the_drop_of_another_file` in `testing/regressions/test_mapped_stores.py`.
-The two `*_is_not_lost_in_silence` tests there show the report, and each has a case that is expected to fail. So is `test_a_direct_read_of_another_file_system_into_a_mapping_survives_a_drop`, and sometimes the hidden caller's case of
-`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`. `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.
+**Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
+`test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
+`test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

@@ -10,7 +10,19 @@ import socket
 from pathlib import Path
 
 import pytest
-from harness import MIB, PAGE, Lab, Mapping, attempt, expect, in_thread, libc, read_file, write_file
+from harness import (
+    MIB,
+    PAGE,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    libc,
+    read_file,
+    write_file,
+)
 
 EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 UNCLOSED_GZIP = """
@@ -90,3 +102,16 @@ def test_python_does_not_end_a_compressed_file_that_a_daemon_thread_keeps(lab: L
     except EOFError:
         return
     expect(path.stat().st_size == 0, f"the unclosed file reads as a complete one, with {found}")
+
+
+def test_a_load_of_a_cached_page_needs_no_process_of_the_mount(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    mapping = Mapping(os.open(here, os.O_RDONLY), 3, writable=False)
+    assert mapping.load(0, 3) == b"old"
+    lab.do("pause", "mount-0")
+    write_file(there, b"new", 0)
+    expect(attempt(mapping.load, 0, 3) == b"old", "the kernel has let the page expire")
+    lab.do("resume", "mount-0")
+    expect(eventually(lambda: mapping.load(0, 3) == b"new"), "the mount runs again, and the page stays")

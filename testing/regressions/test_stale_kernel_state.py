@@ -169,7 +169,6 @@ def test_endless_read_ahead_does_not_hold_up_another_hosts_writes(lab):
         "cut and crash",
         "cut and crash behind a modified page",
         "frozen process",
-        pytest.param("frozen supervisor", marks=known_issue("mapping-stays-stale-on-a-cut-off-host")),
     ],
 )
 def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
@@ -183,8 +182,6 @@ def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
         mapping.store(0, b"x")
     if fault == "frozen process":
         lab.signal(signal.SIGSTOP, "mount-0")
-    elif fault == "frozen supervisor":
-        lab.do("pause", "mount-0")
     else:
         lab.do("cut", "mount-0")
     if "crash" in fault:

@@ -50,7 +50,7 @@ pub enum Check {
 struct Table {
     batches: VecDeque<Batch>,
     latest: u64,
-    /// For each file that is still open for writing, a range that covers the holes that have been punched.
+    /// For each file that is still open for writing, a range that covers the edges of the holes that have been punched.
     punched: HashMap<InodeId, Range<u64>>,
 }
 
@@ -143,11 +143,13 @@ impl KeptPages {
         self.change(inode, State::Ignored, |page| page.offset + page.length as u64 > size);
     }
 
-    /// Call before answering a punch. The kernel then zeroes pages without a write-back, and does not say when it has
-    /// finished. So these pages are ignored from now on.
+    /// Call before answering a punch. The kernel then zeroes the pages at its edges without a write-back, and does not
+    /// say when it has finished. So those are ignored from now on.
     pub fn note_punch(&self, inode: InodeId, hole: Range<u64>) {
-        let widen = |all: &mut Range<u64>| *all = all.start.min(hole.start)..all.end.max(hole.end);
-        self.0.lock().punched.entry(inode).and_modify(widen).or_insert(hole.clone());
+        for edge in [hole.start, hole.end].into_iter().filter(|it| !it.is_multiple_of(page_size() as u64)) {
+            let widen = |all: &mut Range<u64>| *all = all.start.min(edge - 1)..all.end.max(edge);
+            self.0.lock().punched.entry(inode).and_modify(widen).or_insert(edge - 1..edge);
+        }
         self.change(inode, State::Ignored, |page| page.state == State::MayBeCached && page.overlaps(&hole));
     }
 
