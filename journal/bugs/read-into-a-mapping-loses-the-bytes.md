@@ -38,7 +38,7 @@ A first version (c9f6bd8a) opened the file at every write-back. That broke a wri
 so the mount now looks in `/proc/locks` first, which takes about 25 ms. A lease that is taken between that look and the open is still broken, as by any other open.
 
 Keeping takes up to 0.5 s at once, and a twentieth of the time after that. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
-The file stays open for up to 0.2 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
+The file stays open for up to 1 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
 
 Receiving requests with `splice` would give a pipe the pages with no open, and was built too. But the mount cannot choose which request comes next, so every pipe must have room for 16 MiB.
 Without `CAP_SYS_RESOURCE`, which the test machine lacks, a pipe of 32 MiB gave `EPERM`. With one of 1 MiB every receive gave `EINVAL`, and the mount ended. It has not been tried with that capability.

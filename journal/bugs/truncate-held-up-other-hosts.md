@@ -1,6 +1,6 @@
 # Truncates of a file that other hosts map can stall all its calls
 
-**Status:** partly fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** First in `catena-test upgrade`, 30 s after its last step. It needed no fault. One host truncated a file again and again, another wrote it, and three
 called `stat` and loaded from mappings. Every call on that file then stalled for 5 s, about ten times a minute. Other files went on.
@@ -23,12 +23,7 @@ That caller had mostly gone on to `mmap` the file, so the lease is no longer kep
 
 Two more stalls needed no stores, only a page read that a busy machine had made slow. One of them [is fixed](truncate-waited-for-a-slow-page-read.md).
 
-**What remains.** If hosts also store to their mappings, all calls on the file can still stall. Stalls of both lengths were seen before the fixes too.
+With stores too, stalls of 5 s and 20 s remained. Each was a cycle of waits that a time limit ended. The cycles and the limits are now gone.
+A `stat` no longer changes the kernel's size, so it keeps no lease and needs no turns. A truncate under modified pages [never waits for its own host's recall](../stores-across-hosts.md).
 
-- For 5 s, though no run has shown it since the last change. A truncate waits for a recall to be answered, the recall for a `stat`'s caller, and that caller for a write-back, which the kernel holds back during the truncate.
-- For 20 s, which is as long as a host with stores [waits for other hosts to stop reading](read-after-munmap-misses-stores.md). [One cause of such a wait is fixed](chmod-beside-stores-stalled-a-file.md). We have not shown that it was the only one.
-
-**Cost.** That `stat` waits for the host's changes to the file that are in progress, and later changes wait for it, each for up to 5 s. Other calls to `stat` do not wait.
-
-**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it is expected to fail, though not every time.
-`a_truncate_soon_goes_ahead_of_a_stat_that_waits_for_it` is in `turns.rs`, and `no_lease_is_kept_during_a_page_read_that_has_had_to_ask_meta_again` in `crates/catena/tests/files/keepers.rs`.
+**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py`.

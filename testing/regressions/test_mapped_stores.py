@@ -23,7 +23,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     metric,
     read_file,
@@ -1055,10 +1054,7 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
         assert punch.result() == 0
 
 
-@pytest.mark.parametrize(
-    "modified",
-    [1, pytest.param(2000, marks=known_issue("mapping-lags-behind-a-punch-in-progress", sometimes=True))],
-)
+@pytest.mark.parametrize("modified", [1, 2000])
 def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab, modified):
     last, size = modified * PAGE, (modified + 1) * PAGE
     lab.up(mounts=3)
@@ -1092,10 +1088,7 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
 
 
-@pytest.mark.parametrize(
-    "has_stores",
-    [False, pytest.param(True, marks=known_issue("truncate-held-up-other-hosts", sometimes=True))],
-)
+@pytest.mark.parametrize("has_stores", [False, True])
 def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"a" * MIB)

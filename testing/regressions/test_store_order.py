@@ -190,6 +190,20 @@ def test_sqlite_in_wal_mode_keeps_the_rows_that_two_hosts_commit_after_a_pause(
     expect(found == [(2 * rounds,), ("ok",)], f"the count of rows and the check give {found}")
 
 
+@pytest.mark.parametrize("age", AGES)
+def test_hosts_store_to_one_word_at_once_under_locks_on_its_halves(lab: Lab, age: str) -> None:
+    lab.up()
+    ours, mapping, theirs = mapped_by_one_host(lab, age)
+    hosts = [(ours, mapping, 0), (theirs, Mapping(theirs, PAGE), 4)]
+    for file, mapping, offset in hosts:
+        mapping.load(0, 8)
+        fcntl.lockf(file, fcntl.LOCK_EX, 4, offset)
+    for _, mapping, offset in hosts:
+        mapping.store(offset, b"%4d" % offset)
+    found = [*(attempt(mapping.sync) for _, mapping, _ in hosts), start_of(lab, 0, "file")]
+    expect(found == [None, None, b"   0   4"], f"both hosts' msync and a read give {found}")
+
+
 def test_a_store_never_replaces_another_hosts_later_synced_store_in_silence(lab: Lab) -> None:
     lab.up()
     for trial in range(5):

@@ -74,7 +74,14 @@ impl Client {
                     let mut state = inode.state.lock();
                     if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
                         state.locks.granted(handle, &lock);
-                        return state.try_save_holder((lock.family, lock.owner));
+                        state.try_save_holder((lock.family, lock.owner))?;
+                        let must_own = state.locks.has_locked_a_part()
+                            && (state.owner.is_none() || state.pages.are_staying);
+                        if must_own && state.may_have_modified_pages() {
+                            drop(state);
+                            interrupt::shielded(|| self.core.drop_pages_of(|other| other.id == inode.id))?;
+                        }
+                        return Ok(());
                     }
                 }
             }

@@ -76,8 +76,8 @@ pub(crate) type Ranges = Vec<RangeInclusive<u64>>;
 pub(crate) struct HeldLocks {
     /// Everyone who may hold a lock on one inode.
     holders: HashMap<Holder, Holding>,
-    /// An exclusive lock has been granted since this client last held none at all.
-    has_locked_for_writing: bool,
+    /// An exclusive lock on a part of the file has been granted since this client last held none at all.
+    has_locked_a_part: bool,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
@@ -124,9 +124,10 @@ impl HeldLocks {
         self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
     }
 
-    /// Such a file is likely to be shared memory, as SQLite's `-shm` file is.
-    pub fn has_locked_for_writing(&self) -> bool {
-        self.has_locked_for_writing && self.holds_any()
+    /// Hosts may then store to one word at the same time, each under its own lock, as in SQLite's `-shm` file. No merge can
+    /// tell that from a conflict, so the file's pages are kept only under ownership.
+    pub fn has_locked_a_part(&self) -> bool {
+        self.has_locked_a_part && self.holds_any()
     }
 
     /// Whether the request may drop or weaken a lock that its owner holds.
@@ -204,6 +205,8 @@ impl HeldLocks {
             LockFact::Held { handle, start, end } => (handle, Some(start..=end)),
             LockFact::Unlocking => return self.unlocking.push(holder),
         };
+        // The kinds of earlier locks are not saved. Programs mark their shared memory with a lock on one byte.
+        self.has_locked_a_part |= range.as_ref().is_some_and(|range| range.start() == range.end());
         self.holders.entry(holder).or_default().handles.entry(Handle(handle)).or_default().extend(range);
     }
 
@@ -234,7 +237,8 @@ impl HeldLocks {
     }
 
     pub fn granted(&mut self, handle: Handle, lock: &Lock) {
-        self.has_locked_for_writing = self.has_locked_for_writing() || lock.kind == LockKind::Write;
+        self.has_locked_a_part = self.has_locked_a_part()
+            || (lock.kind == LockKind::Write && (lock.start, lock.end) != (0, u64::MAX));
         let holding = self.holding(lock);
         holding.subtract(lock);
         holding.handles.entry(handle).or_default().push(lock.start..=lock.end);

@@ -212,7 +212,7 @@ impl State {
     /// writing that they only read, as `numpy.memmap` does, and thousands of hosts must be able to do that at once.
     fn want_for_pages(&self) -> Want {
         let age = Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds);
-        let expects_stores = age < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_for_writing();
+        let expects_stores = age < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_a_part();
         if self.is_immutable {
             Want::Read
         } else if self.writable_opens > 0

@@ -38,6 +38,7 @@ impl State {
         self.allows(Want::Own)
             && !self.is_mode_ending()
             && self.pages.may_exist
+            && !self.locks.has_locked_a_part()
             && !self.invalidator.is_dropping(self.id)
             && !(self.pages.are_leaving() || self.pages.keepers.is_any() || self.pages.truncates.is_any())
     }

@@ -26,18 +26,8 @@ impl Adapter {
             if lock.needs_keeper(is_inside_a_page(offset) || is_inside_a_page(end)) {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
             }
-            self.files.change_bytes(
-                InodeId(header.node),
-                node,
-                self.files.exposed_by(node, zeroed.clone()),
-                || {
-                    // The range can have more pages than are dropped in the time that a write is given.
-                    self.files.drop_pages(InodeId(header.node));
-                    allocate(keeper.as_mut())
-                },
-            )?;
-            // The kernel is about to zero parts of pages by itself, which their baselines would not show.
-            self.files.drop_pages(InodeId(header.node));
+            let (inode, exposed) = (InodeId(header.node), self.files.exposed_by(node, zeroed.clone()));
+            self.files.change_bytes(inode, node, exposed, || allocate(keeper.as_mut()))?;
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
         }
         if extends {

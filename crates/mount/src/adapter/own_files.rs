@@ -32,7 +32,7 @@ const HANDLE: u64 = u64::MAX;
 const TIME_SHARE: u32 = 20;
 const BURST: Duration = Duration::from_millis(500);
 /// A file is not used again after this long without a job, and its thread closes it after twice as long.
-const MAX_IDLE: Duration = Duration::from_millis(100);
+const MAX_IDLE: Duration = Duration::from_millis(500);
 const MAX_IDLE_FILES: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLLS: usize = 400;

@@ -29,8 +29,7 @@ pub struct KernelFile {
     pub paged_size: u64,
     /// The file has been open for writing while this node had pages.
     pub may_have_writable_mapping: bool,
-    pub write_backs_begun: u64,
-    pub write_backs_ended: u64,
+    pub written_back_at: Option<std::time::Instant>,
     /// What `saved` holds.
     summary: Option<Summary>,
     saved: Saved,

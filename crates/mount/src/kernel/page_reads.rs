@@ -14,7 +14,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use catena_client::{InodeId, Interrupt};
@@ -52,7 +51,6 @@ struct Entry {
     inode: InodeId,
     node: u64,
     bytes: Range<u64>,
-    thread: ThreadId,
     /// For a read: how long a change waits for it, and whether one has stopped waiting.
     patience: Duration,
     is_overtaken: bool,
@@ -61,16 +59,7 @@ struct Entry {
 impl Table {
     fn new_entry(&mut self, inode: InodeId, node: u64, bytes: &Range<u64>, patience: Duration) -> Entry {
         self.latest += 1;
-        let thread = std::thread::current().id();
-        Entry {
-            number: self.latest,
-            inode,
-            node,
-            bytes: bytes.clone(),
-            thread,
-            patience,
-            is_overtaken: false,
-        }
+        Entry { number: self.latest, inode, node, bytes: bytes.clone(), patience, is_overtaken: false }
     }
 }
 
@@ -98,15 +87,9 @@ impl PageReads {
         table.reads.iter_mut().for_each(|read| read.is_overtaken |= is_awaited(read));
         drop(table);
         let outcome = change();
-        self.end_change();
-        outcome
-    }
-
-    /// Stops holding back reads for the change that this thread is running.
-    pub fn end_change(&self) {
-        let thread = std::thread::current().id();
-        self.table.lock().changes.retain(|change| change.thread != thread);
+        self.table.lock().changes.retain(|change| change.number != number);
         self.ended.notify_all();
+        outcome
     }
 
     /// Has drops go around `bytes` while `read` runs, and repeats it if a change overtakes it.

@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use catena_client::{InodeId, Interrupt};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 
 use super::Files;
 use crate::fuse::{drop_usable_pages, with_extensible_deadline};
-use crate::kernel::file::{INFLATED_SIZE, KernelFile};
+use crate::kernel::file::INFLATED_SIZE;
 
-/// How long a read or a write waits for a drop beside write-backs, which may not be the drop's own.
-const MAX_WAIT_FOR_WRITE_BACKS: Duration = Duration::from_secs(60);
+/// A change fails once the drop before it has had no write-back answered for this long.
+const MAX_STALL: Duration = Duration::from_secs(60);
 
 impl Files {
     /// The nodes that may have pages.
@@ -56,48 +56,31 @@ impl Files {
     ) {
         let aliases = self.aliases_with_pages(inode, node);
         if !aliases.is_empty() && is_writable() {
-            self.drop_for_transfer(aliases, bytes);
+            let _ = self.drop_for_change(aliases, &bytes);
         }
     }
 
-    fn drop_for_transfer(&self, nodes: Vec<u64>, bytes: Range<u64>) {
-        let device = self.device.clone();
-        if !bytes.is_empty() {
-            self.await_drops(nodes, &bytes, move |node, bytes| device.drop_some_pages(node, bytes.clone()));
+    /// The drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the request that is
+    /// being served. Only the failure of that request ends such a wait.
+    pub fn drop_for_change(&self, nodes: Vec<u64>, bytes: &Range<u64>) -> Result<()> {
+        if bytes.is_empty()
+            || nodes.into_iter().all(|node| self.drop_unless_stalled(node, bytes.clone(), MAX_STALL))
+        {
+            return Ok(());
         }
+        tracing::warn!(
+            "a call fails with EIO, because the kernel does not write back the mapped pages that it changes"
+        );
+        Err(Errno::IO)
     }
 
-    pub(super) fn drop_around_reads(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
+    fn drop_unless_stalled(&self, node: u64, bytes: Range<u64>, max_stall: Duration) -> bool {
         let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-        self.await_drops(nodes, bytes, move |node, bytes| page_reads.drop_other_pages(&device, node, bytes));
-    }
-
-    /// A drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the read or write
-    /// that is being served. So it is given up after a second in which no write-back of these nodes was being served, and
-    /// the pages behind that write-back are dropped by going around it.
-    fn await_drops(
-        &self,
-        nodes: Vec<u64>,
-        bytes: &Range<u64>,
-        drop_pages: impl Fn(u64, &Range<u64>) + Send + 'static,
-    ) {
-        if nodes.is_empty() {
-            return;
-        }
-        let count = |counter: fn(&KernelFile) -> u64| -> u64 {
-            let table = self.table.lock();
-            nodes.iter().filter_map(|node| table.get(node)).map(|file| counter(file)).sum()
-        };
-        let (began, mut ended) = (Instant::now(), count(|file| file.write_backs_ended));
-        let extend = |_| {
-            let ended_before = std::mem::replace(&mut ended, count(|file| file.write_backs_ended));
-            count(|file| file.write_backs_begun) > ended_before && began.elapsed() < MAX_WAIT_FOR_WRITE_BACKS
-        };
-        let (dropped, range) = (nodes.clone(), bytes.clone());
-        let drop_all = move || dropped.into_iter().for_each(|node| drop_pages(node, &range));
-        if with_extensible_deadline(drop_all, extend).is_none() {
-            self.go_around(nodes, bytes);
-        }
+        let began = Instant::now();
+        let moved_at =
+            || self.look(node, |file| file.written_back_at).flatten().map_or(began, |at| at.max(began));
+        let drop_pages = move || page_reads.drop_other_pages(&device, node, &bytes);
+        with_extensible_deadline(drop_pages, |_| moved_at().elapsed() < max_stall).is_some()
     }
 
     fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
@@ -130,26 +113,17 @@ impl Files {
         }
     }
 
-    /// For a drop that waits for the write-back of `held`. It gives up after a second in which no other has been answered, as
-    /// when a truncate waits for that one.
+    /// For a drop that waits for the write-back of `held`. That must be answered soon if the others stall, since a truncate that
+    /// has sent no request yet may be waiting for it.
     pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
         let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
         for node in self.nodes_with_pages(inode) {
-            let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
-            let sides = [0..held.start, end..u64::MAX];
-            let drop_all =
-                move || sides.iter().for_each(|side| page_reads.drop_other_pages(&device, node, side));
-            let count = || self.look(node, |file| file.write_backs_ended);
-            let mut ended = count();
-            with_extensible_deadline(drop_all, |_| std::mem::replace(&mut ended, count()) != ended);
+            for side in [0..held.start, end..u64::MAX] {
+                self.drop_unless_stalled(node, side, Duration::from_secs(1));
+            }
+            // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
+            drop_usable_pages(&self.device, [(node, end)].into_iter(), &held);
         }
-        // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
-        self.go_around(self.nodes_with_pages(inode), &held);
-    }
-
-    fn go_around(&self, nodes: Vec<u64>, bytes: &Range<u64>) {
-        let sized = nodes.into_iter().filter_map(|node| Some((node, self.size_if_paged(node)?)));
-        drop_usable_pages(&self.device, sized, bytes);
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
@@ -179,9 +153,8 @@ impl Files {
 
     /// Serves a write-back, for which a drop may be waiting.
     pub fn count_write_back<T>(&self, node: u64, write_back: impl FnOnce() -> T) -> T {
-        self.change(node, |file| file.write_backs_begun += 1);
         let outcome = write_back();
-        self.change(node, |file| file.write_backs_ended += 1);
+        self.change(node, |file| file.written_back_at = Some(Instant::now()));
         outcome
     }
 
@@ -192,20 +165,17 @@ impl Files {
         size.unwrap_or(0).min(bytes.start)..bytes.end
     }
 
-    /// Runs `change` while no node has the pages of `bytes`. They are dropped again afterwards, in case the first drop
-    /// was given up: older kernels would keep those pages.
+    /// Runs `change` while no node has the pages of `bytes`.
     pub fn change_bytes<T>(
         &self,
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        change: impl FnOnce() -> T,
-    ) -> T {
-        let outcome = self.page_reads.exclude(inode, node, &bytes, || {
-            self.drop_around_reads(self.nodes_with_pages(inode), &bytes);
+        change: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.page_reads.exclude(inode, node, &bytes, || {
+            self.drop_for_change(self.nodes_with_pages(inode), &bytes)?;
             change()
-        });
-        self.drop_for_transfer(self.nodes_with_pages(inode), bytes);
-        outcome
+        })
     }
 }
