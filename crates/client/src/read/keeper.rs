@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::InodeId;
-use catena_wire::meta::{AfterCommit, Unsynced, Want};
+use catena_wire::meta::{AfterCommit, Want};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
@@ -117,10 +117,13 @@ impl Core {
 
     fn lease_to_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
         while !state.owns_only_for_stores() {
-            if state.is_drop_held_up_by_truncate() {
-                if state.truncate_may_keep_lease() {
-                    return Ok(true);
-                } else if !state.pages.truncates.is_this_threads() || state.owner.is_none() {
+            // The kernel may wait for a write-back before it zeroes, and that needs a cached lease to go back.
+            let want =
+                if state.may_own_for_pages() && state.pages.have_existed() { Want::Map } else { Want::Cache };
+            if state.truncate_may_keep_lease() {
+                return Ok(true);
+            } else if state.is_drop_held_up_by_truncate() {
+                if !state.pages.truncates.is_this_threads() || state.owner.is_none() {
                     break;
                 }
                 inode.changed.wait_for(state, Duration::from_millis(1));
@@ -130,10 +133,10 @@ impl Core {
             {
                 inode.session.check_alive()?;
                 interrupt::wait(&inode.changed, state)?;
-            } else if state.allows(Want::Cache) {
+            } else if state.allows(want) {
                 return Ok(true);
             } else {
-                self.ask_for_lease(inode, state, Want::Cache, Unsynced::Nothing)?;
+                self.ask_for_pages(inode, state, want)?;
             }
         }
         Ok(false)

@@ -55,6 +55,8 @@ pub(crate) struct Pages {
     pub may_exist: bool,
     /// Counts the drops that have begun.
     drops: u64,
+    /// When each page read in progress began, the oldest first.
+    pub reads_began: Vec<Moment>,
     /// The page reads that have their lease, and when one last ended.
     readers: u32,
     last_read: Moment,
@@ -72,6 +74,10 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
+    pub fn have_existed(&self) -> bool {
+        self.may_exist || self.drops > 0
+    }
+
     /// Whether the lease mode is about to be given up.
     pub fn are_leaving(&self) -> bool {
         self.leavers > 0
@@ -82,6 +88,7 @@ impl Pages {
 pub struct PageLease {
     core: Arc<Core>,
     file: Arc<OpenFile>,
+    began: Moment,
     /// While it is held: [`Pages::drops`] and the time, when it was acquired.
     held: Option<(u64, Moment)>,
     max_awaited: Duration,
@@ -104,7 +111,9 @@ impl Client {
     /// For a read whose bytes are kept as pages. The lease has yet to be acquired.
     pub fn page_lease(&self, handle: Handle) -> Result<PageLease> {
         let file = self.core.handles.get(handle)?;
-        Ok(PageLease { core: self.core.clone(), file, held: None, max_awaited: FIRST_MAX_AWAITED })
+        let began = Moment::now();
+        file.inode.state.lock().pages.reads_began.push(began);
+        Ok(PageLease { core: self.core.clone(), file, began, held: None, max_awaited: FIRST_MAX_AWAITED })
     }
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
@@ -199,8 +208,9 @@ impl PageLease {
 
 impl Drop for PageLease {
     fn drop(&mut self) {
+        let pages = &mut self.file.inode.state.lock().pages;
+        pages.reads_began.iter().position(|&it| it == self.began).map(|it| pages.reads_began.remove(it));
         if self.held.is_some() {
-            let pages = &mut self.file.inode.state.lock().pages;
             pages.readers -= 1;
             pages.last_read = Moment::now();
         }
@@ -215,15 +225,18 @@ impl State {
         let expects_stores = age < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_a_part();
         if self.is_immutable {
             Want::Read
-        } else if self.writable_opens > 0
+        } else if self.may_own_for_pages()
             && (expects_stores || !self.invalidator.are_write_backs_awaited())
             && !self.pages.keepers.is_any()
-            && Moment::now() >= self.pages.unowned_until
         {
             Want::Map
         } else {
             Want::Cache
         }
+    }
+
+    pub(super) fn may_own_for_pages(&self) -> bool {
+        self.writable_opens > 0 && Moment::now() >= self.pages.unowned_until
     }
 
     /// Begins a drop in the background, if there may be pages. `is_stale` says that their lease has ended or may have.
@@ -270,6 +283,9 @@ impl Core {
         };
         loop {
             inode.wait_while(state, is_closed)?;
+            // The task that applies them may still be asking meta, behind a recall that waits for this read.
+            inode.await_write_backs_while(state, |state| state.owner.is_none())?;
+            self.apply_write_backs(inode, state)?;
             inode.await_write_backs(state)?;
             let want = state.want_for_pages();
             if self.refuses_pages.load(SeqCst) {
@@ -298,7 +314,12 @@ impl Core {
     }
 
     /// No keeper may begin meanwhile, since meta could answer only after the kept lease has gone back.
-    fn ask_for_pages(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, want: Want) -> Result<()> {
+    pub(super) fn ask_for_pages(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        want: Want,
+    ) -> Result<()> {
         match self.ask_for_lease(inode, state, want, Unsynced::Nothing) {
             // An owner needs the file's last chunk trimmed, and a reader must not fail if there is no room for that.
             Err(error) if want == Want::Map && is_for_lack_of_room(&error) => {

@@ -17,8 +17,12 @@ use crate::{Client, Error, Result};
 
 /// A drop that takes longer has probably met a modified page. A wrong guess costs only time.
 const CLEAN_DROP_TIME: Duration = Duration::from_millis(50);
-/// The same, before a truncate is refused because of that guess.
-const MAX_CLEAN_DROP_TIME: Duration = Duration::from_millis(500);
+/// After a refusal, this host's guess or its rival's may turn out wrong. So it waits this long, and tries again.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const MAX_ATTEMPTS: usize = 4;
+/// One truncate after another would starve page reads. So a read that is this old gets a turn first.
+const STARVED_AFTER: Duration = Duration::from_millis(100);
+const MAX_TURN_OF_READS: Duration = Duration::from_millis(500);
 
 /// The kernel's truncates of one file that are being served. No page read gets a lease meanwhile.
 #[derive(Default)]
@@ -50,7 +54,14 @@ impl Client {
     pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
         let Ok(inode) = self.core.inode(inode) else { return serve() };
         let thread = std::thread::current().id();
-        inode.state.lock().pages.truncates.threads.push(thread);
+        let (mut state, began) = (inode.state.lock(), Moment::now());
+        while state.pages.reads_began.first().is_some_and(|&read| read + STARVED_AFTER < began)
+            && Moment::now() < began + MAX_TURN_OF_READS
+        {
+            inode.changed.wait_for(&mut state, Duration::from_millis(1));
+        }
+        state.pages.truncates.threads.push(thread);
+        drop(state);
         let outcome = serve();
         inode.state.lock().pages.truncates.threads.retain(|&other| other != thread);
         inode.changed.notify_all();
@@ -61,8 +72,11 @@ impl Client {
 impl Core {
     /// Whether this thread's change of attributes is a truncate that must not wait for a drop.
     pub fn is_under_modified_pages(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<bool> {
-        if !state.pages.truncates.is_this_threads() || !state.may_have_modified_pages() {
+        if !state.pages.truncates.is_this_threads() {
             return Ok(false);
+        } else if state.pages.keepers.is_any() || !state.may_have_modified_pages() {
+            // A keeper needs other hosts kept out in the same way.
+            return Ok(state.pages.keepers.is_any());
         }
         // Nobody else has pages beside an owner, so it gains nothing by finding out.
         Ok(state.owner.is_some() || !self.drop_within(CLEAN_DROP_TIME, inode, state)?)
@@ -85,6 +99,25 @@ impl Core {
         changes: meta::AttributeChanges,
         check: impl Fn(&State) -> Result<()>,
     ) -> Result<Option<Box<InodeInfo>>> {
+        for _ in 0..MAX_ATTEMPTS {
+            match self.release_and_truncate(inode, state, changes, &check) {
+                Err(error) if error.is(meta::Error::StoresInTheWay) => {}
+                outcome => return outcome.map(Some),
+            }
+            if self.drop_within(RETRY_PAUSE, inode, state)? {
+                return Ok(None);
+            }
+        }
+        Err(meta::Error::StoresInTheWay.into())
+    }
+
+    fn release_and_truncate(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        changes: meta::AttributeChanges,
+        check: impl Fn(&State) -> Result<()>,
+    ) -> Result<Box<InodeInfo>> {
         inode.wait_while(state, |state| state.pages.truncates.is_at_meta)?;
         // This leaves a cached lease, which keeps other hosts out until the call releases it.
         self.give_up_mode_at_once(inode, state, AfterCommit::Cache)?;
@@ -100,26 +133,15 @@ impl Core {
         });
         state.pages.truncates.is_at_meta = false;
         inode.changed.notify_all();
-        let (info, sent) = match answer {
-            Ok((Reply::InodeInfo(info), ticket)) => (info, ticket.sent),
-            Ok(_) => return Err(Error::unexpected_reply()),
-            Err(error) if error.is(meta::Error::StoresInTheWay) => {
-                return if self.drop_within(MAX_CLEAN_DROP_TIME, inode, state)? {
-                    Ok(None)
-                } else {
-                    Err(error)
-                };
-            }
-            Err(error) => return Err(error),
-        };
+        let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
         // A later reply may have overtaken this one. The ownership stands unless a recall has been answered too.
         let still_owns = state.lease_generation == lease_generation && info.serial >= inode.session.floor();
-        if !self.apply_info(inode, state, &info, sent) && still_owns {
-            state.adopt(&info, sent);
+        if !self.apply_info(inode, state, &info, ticket.sent) && still_owns {
+            state.adopt(&info, ticket.sent);
             self.inodes.end_names(inode.id, state);
             self.inodes.watch(inode, state);
         }
         state.owner.iter_mut().for_each(|owner| owner.has_gone_ahead |= !info.has_passed_no_stores);
-        Ok(Some(info))
+        Ok(info)
     }
 }

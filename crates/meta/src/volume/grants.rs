@@ -69,7 +69,11 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
-            Want::Read | Want::Cache | Want::Map if self.is_kept_by_truncate(inode, client) => None,
+            Want::Read | Want::Cache | Want::Map | Want::WriteBack
+                if self.is_kept_by_truncate(inode, client) =>
+            {
+                None
+            }
             _ => Some(self.wanted_mode(context, inode, want)?),
         };
         let mut info = self.grant(client, inode, mode);

@@ -98,7 +98,9 @@ impl Volume {
         }
         let is_second = self.waiters.truncate_under_pages(inode).is_some_and(|first| first.client != client);
         let meets_stores = self.waiters.all_with_stores(inode).any(|other| other != client);
-        if is_second || (meets_stores && self.changes_size(waiter)) {
+        // That is the lease which a second truncate has got back. Whichever of the two has no stores will go the usual way.
+        let has_rival = self.leases.holders_of(inode, Right::Stores).next().is_some();
+        if is_second || has_rival || (meets_stores && self.changes_size(waiter)) {
             return Err(Error::StoresInTheWay.into());
         }
         Ok(())

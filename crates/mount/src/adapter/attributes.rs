@@ -93,7 +93,13 @@ impl Adapter {
             if_owned_by: None,
         };
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
-        let lock = self.sizes.held_by(node, header)?;
+        self.files.change(node, |file| {
+            file.has_waiting_truncate = has(set::SIZE);
+            file.lowering.take_if(|_| has(set::SIZE)).inspect(|lowering| lowering.raise());
+        });
+        let lock = self.sizes.held_by(node, header);
+        self.files.change(node, |file| file.has_waiting_truncate = false);
+        let lock = lock?;
         let (attributes, keeper) = if has(set::SIZE) {
             self.truncate(node, header, &lock, handle, changes)?
         } else {

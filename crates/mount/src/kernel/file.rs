@@ -29,6 +29,9 @@ pub struct KernelFile {
     pub paged_size: u64,
     /// The file has been open for writing while this node had pages.
     pub may_have_writable_mapping: bool,
+    /// A truncate holds up write-backs, so a lowering that it waits for must stop waiting for drops.
+    pub has_waiting_truncate: bool,
+    pub lowering: Option<catena_client::Interrupt>,
     pub written_back_at: Option<std::time::Instant>,
     /// What `saved` holds.
     summary: Option<Summary>,

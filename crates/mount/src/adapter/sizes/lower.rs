@@ -2,17 +2,19 @@
 //! [settle](crate::fuse::settle).
 
 use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
-use catena_client::{Attributes, LeaseKeeper};
+use catena_client::{Attributes, Interrupt, LeaseKeeper};
 use rustix::io::{Errno, Result};
 
 use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
 use crate::adapter::attributes::attr_reply;
 use crate::fuse::own_calls::remembered_size;
-use crate::fuse::settle::Means;
+use crate::fuse::settle::{Means, Settle};
 use crate::kernel::access::{Access, KernelAccess};
+use crate::kernel::file::KernelFile;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::sizes::{Caller, RememberedSize};
 
@@ -23,7 +25,7 @@ const MAX_STATS: usize = 1024;
 struct Lowering {
     found: Attributes,
     correction: Correction,
-    _keeper: Option<LeaseKeeper>,
+    keeper: Option<LeaseKeeper>,
 }
 
 /// The answer carries the owners and the mode too, so it must not cross a [correction](crate::kernel::access) of those.
@@ -67,11 +69,11 @@ impl Sizes {
             while self.client.may_miss_sizes(self.inode(node)) || !settle.await_request(BRIEF_WAIT)? {
                 pause()?;
             }
-            let Some(lowering) = self.find_smaller(lock, fetch)? else { return Ok(()) };
+            let Some(mut lowering) = self.find_smaller(lock, fetch)? else { return Ok(()) };
             let found = lowering.found;
             let size = lock.answer_as(Caller::Mount, Some(found.size)).unwrap_or(found.size);
             let outcome =
-                settle.apply(attr_reply(Attributes { size, ..found })).and_then(|()| remembered_size(node));
+                self.apply_by_stat(node, settle, Attributes { size, ..found }, lowering.keeper.take());
             self.change(node, |it| {
                 match outcome {
                     Ok(remembered) => it.measure(remembered),
@@ -85,6 +87,34 @@ impl Sizes {
         }
         tracing::warn!("lseek fails with EIO, because the kernel keeps ignoring the file's new size");
         Err(Errno::IO)
+    }
+
+    /// Returns the kernel's size once it has acted on the answer. It may be waiting for a write-back, which a truncate holds up
+    /// that waits for this. Then only the `keeper` stays to the end, and the truncate leaves it the lease.
+    fn apply_by_stat(
+        &self,
+        node: u64,
+        settle: Settle,
+        answer: Attributes,
+        keeper: Option<LeaseKeeper>,
+    ) -> Result<u64> {
+        let (finish, finished) = sync_channel(1);
+        self.threads.run(move || {
+            let outcome = settle.apply(attr_reply(answer));
+            drop(keeper);
+            let _ = finish.send(outcome);
+        });
+        loop {
+            match finished.recv_timeout(BRIEF_WAIT) {
+                Err(RecvTimeoutError::Timeout) => {}
+                outcome => return outcome.unwrap_or(Err(Errno::IO)).and_then(|()| remembered_size(node)),
+            }
+            if self.files.look(node, |file| file.has_waiting_truncate) == Some(true)
+                && remembered_size(node)? <= answer.size
+            {
+                return Ok(answer.size);
+            }
+        }
     }
 
     /// If the file is no shorter than the kernel believes, this raises the size instead.
@@ -117,11 +147,7 @@ impl Sizes {
             if size < remembered {
                 // Behind a barrier, the kernel may have less than `remembered`.
                 self.raise(node, true, &|| Ok(size))?;
-                return Ok(Some(Lowering {
-                    found: Attributes { size, ..found },
-                    correction,
-                    _keeper: keeper,
-                }));
+                return Ok(Some(Lowering { found: Attributes { size, ..found }, correction, keeper }));
             }
         }
         self.raise(node, true, &|| Ok(size)).map(|()| None)
@@ -131,7 +157,12 @@ impl Sizes {
     pub(super) fn lower_without_lock(self: &Arc<Self>, node: u64) {
         let Some(barrier) = self.try_to_bar(node) else { return };
         let (sizes, inode) = (self.clone(), self.inode(node));
-        self.threads.run(move || _ = sizes.lower_by_stat(&barrier, &|| sizes.client.size(inode)));
+        let begin = |file: &mut KernelFile| {
+            (!file.has_waiting_truncate).then(|| file.lowering.insert(Interrupt::default()).clone())
+        };
+        let Some(interrupt) = self.files.change(node, begin).flatten() else { return };
+        let lower = move || sizes.lower_by_stat(&barrier, &|| sizes.client.size(inode));
+        self.threads.run(move || _ = interrupt.guard(lower));
     }
 
     /// Has another thread make the node's size exact, once the inode lock is free.
