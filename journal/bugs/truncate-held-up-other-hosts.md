@@ -1,6 +1,6 @@
 # Truncates of a file that other hosts map can stall all its calls
 
-**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** partly fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** First in `catena-test upgrade`, 30 s after its last step. It needed no fault. One host truncated a file again and again, another wrote it, and three
 called `stat` and loaded from mappings. Every call on that file then stalled for 5 s, about ten times a minute. Other files went on.
@@ -23,7 +23,17 @@ That caller had mostly gone on to `mmap` the file, so the lease is no longer kep
 
 Two more stalls needed no stores, only a page read that a busy machine had made slow. One of them [is fixed](truncate-waited-for-a-slow-page-read.md).
 
-With stores too, stalls of 5 s and 20 s remained. Each was a cycle of waits that a time limit ended. The cycles and the limits are now gone.
+With stores too, stalls of 5 s and 20 s remained. Each was a cycle of waits that a time limit ended. The limits are now gone.
 A `stat` no longer changes the kernel's size, so it keeps no lease and needs no turns. A truncate under modified pages [never waits for its own host's recall](../stores-across-hosts.md).
 
-**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py`.
+Without the limits, the test's stacks showed four more causes:
+
+- A lowering of the kernel's size waited for a write-back, which a truncate held up while it waited for the lowering. The truncate now interrupts the lowering, or passes it once the size has been applied.
+- A truncate could not keep the lease that such a lowering was keeping already.
+- A keeper under a cached lease lost it to a write-back before the kernel had zeroed its page. A writable file that has had pages is now kept under ownership.
+- One truncate after another starved the host's page reads. An old read now gets a turn first.
+
+**What remains.** If one host stores, writes and truncates while another truncates, a call can still take seconds: 8.6 and 9.9 s in 2 runs of 20, with five labs on three cores. Those two were not traced.
+The last stalls that were traced showed no cycle, but a page read that kept losing its lease.
+
+**Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.

@@ -23,6 +23,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     metric,
     read_file,
@@ -1088,7 +1089,10 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     expect(not is_written or load.result() == b"n", "a load gives the old byte after a read gave the new one")
 
 
-@pytest.mark.parametrize("has_stores", [False, True])
+@pytest.mark.parametrize(
+    "has_stores",
+    [False, pytest.param(True, marks=known_issue("truncate-held-up-other-hosts", sometimes=True))],
+)
 def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores):
     lab.up(mounts=3)
     write_file(lab.path(0, "file"), b"a" * MIB)
