@@ -2,15 +2,12 @@
 
 use std::sync::{Arc, Mutex};
 use std::thread::{scope, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_client::{AttributeChanges, LeaseKeeper, ReadKind};
 use catena_lab::Kind;
 
 use crate::cluster::{Cluster, File, eventually, store};
-
-/// The longest that a recall waits for a keeper.
-const MAX_RECALL_DELAY: Duration = Duration::from_secs(5);
 
 /// Nothing shows that a call has got as far as it can. Too short a time could only make a test pass.
 fn settle() {
@@ -36,22 +33,21 @@ fn a_truncate_under_modified_pages_keeps_its_lease_though_a_recall_has_begun() {
     ours.client.page_lease(ours.handle).unwrap().acquire().unwrap();
 
     scope(|scope| {
-        let (_keeper, write) = ours.client.while_truncating(ours.inode, || {
+        let (keeper, write) = ours.client.while_truncating(ours.inode, || {
             // No drop finishes until the truncate has been answered.
             let _held_back = write_backs.lock().unwrap();
             let changes = AttributeChanges { size: Some(32), ..Default::default() };
             ours.client.setattr(ours.inode, Some(ours.handle), changes).unwrap();
-            let write = scope.spawn(|| {
-                let began = Instant::now();
-                theirs.write(64, b"later");
-                began.elapsed()
-            });
+            let write = scope.spawn(|| theirs.write(64, b"later"));
             settle();
             let (keeper, size) = keep(&ours);
             assert_eq!(size, Some(32));
             (keeper, write)
         });
-        assert!(write.join().unwrap() >= MAX_RECALL_DELAY, "the write did not wait for the keeper");
+        sleep(Duration::from_secs(6));
+        let is_early = write.is_finished();
+        drop(keeper);
+        assert!(!is_early, "the write did not wait for the keeper");
     });
     assert_eq!(ours.contents(), [&[1; 32][..], &[0; 32], b"later"].concat());
 }
