@@ -9,7 +9,7 @@ import random
 from dataclasses import dataclass, field
 
 import pytest
-from harness import KIB, attempt, expect, in_thread, read_file, write_file
+from harness import CHUNK, KIB, attempt, expect, in_thread, read_file, write_file
 from test_restores import back_up, restore
 
 CELL, MAX_CELLS, NAMES = 128 * KIB, 72, [f"file-{number}" for number in range(6)]
@@ -27,8 +27,13 @@ class Saved:
     cells: list
     # The cells below this one must be readable after a restore.
     intact: int
-    # The values that each cell has been given since. An overwrite in place may outlive a restore.
+    # The values that each cell has been given since. They may be read only once they have been accepted.
     later: set = field(default_factory=set)
+    # The chunks that have been overwritten or cut since. No others may be in doubt.
+    changed: set = field(default_factory=set)
+
+    def may_have_lost(self, index: int) -> bool:
+        return index >= self.intact or self.cells[index] in (0, None) or (index, 0) in self.later
 
 
 class History:
@@ -39,6 +44,8 @@ class History:
         self.backups, self.log_sizes = [], []
         # For each backup since the last restore, its files that still have the same path.
         self.recent = []
+        # For each file that has not been written since it was cut, the chunk that meta may have yet to trim.
+        self.untrimmed = {}
 
     def path(self, name):
         return self.lab.path(self.random.randrange(2), f"tree/{name}")
@@ -48,16 +55,23 @@ class History:
 
     def set_cells(self, name, first, values):
         cells = self.files.setdefault(name, [])
+        overwritten = range(first, min(first + len(values), len(cells)))
         if first > len(cells):
             first, values = len(cells), [0] * (first - len(cells)) + values
         cells[first : first + len(values)] = values
+        if any(values):
+            self.untrimmed.pop(name, None)
         for saved in self.saved(name):
             saved.later.update(enumerate(values, first))
+            saved.changed.update(index * CELL // CHUNK for index in overwritten)
 
     def cut(self, name, length):
-        del self.files[name][length:]
+        if length < len(self.files[name]):
+            self.untrimmed[name] = {length * CELL // CHUNK}
         for saved in self.saved(name):
             saved.intact = min(saved.intact, length)
+            saved.changed.update(self.untrimmed.get(name, ()))
+        del self.files[name][length:]
 
     def forget(self, name):
         self.cut(name, 0)
@@ -111,6 +125,8 @@ class History:
         for appender in appenders:
             appender.result(60)
         self.backups.append({name: Saved(list(cells), len(cells)) for name, cells in self.files.items()})
+        for name, saved in self.backups[-1].items():
+            saved.changed.update(self.untrimmed.get(name, ()))
         self.recent.append(dict(self.backups[-1]))
         # Replaced chunks are kept only for the last two backups.
         for files in self.recent[:-2]:
@@ -120,6 +136,9 @@ class History:
     def restore(self, number):
         damaged = restore(self.lab, f"backup-{number}")
         self.recent, backup = [], self.backups[number]
+        for name, saved in backup.items():
+            self.check_unaccepted(name, saved, f"/tree/{name}" in damaged)
+        self.lab.admin("accept", "--all")
         self.files = {name: self.check(name, it, f"/tree/{name}" in damaged) for name, it in backup.items()}
         log = read_file(self.lab.path(1, "log"))
         records = {log[start : start + RECORD] for start in range(0, len(log), RECORD)}
@@ -130,6 +149,16 @@ class History:
             os.truncate(self.path(name), length * CELL)
             self.cut(name, length)
 
+    def check_unaccepted(self, name: str, saved: Saved, is_listed: bool) -> None:
+        for index, old in enumerate(saved.cells):
+            found = attempt(read_file, self.lab.path(index % 2, f"tree/{name}"), index * CELL, CELL)
+            if isinstance(found, OSError):
+                expect(found.errno == errno.EIO and is_listed, f"{name}, which is not listed, gives {found}")
+                may_fail = saved.may_have_lost(index) or index * CELL // CHUNK in saved.changed
+                expect(may_fail, f"cell {index} of {name} is in doubt, although its chunk has not changed")
+            else:
+                expect(old is not None and found == fill(old), f"cell {index} of {name} is not the backup's")
+
     def check(self, name, saved, is_listed):
         """Returns the file's cells, with `None` for those that are lost."""
         path, cells = self.path(name), []
@@ -138,8 +167,9 @@ class History:
             found = attempt(read_file, path, index * CELL, CELL)
             if isinstance(found, OSError):
                 expect(found.errno == errno.EIO and is_listed, f"{name}, which is not listed, gives {found}")
-                may_be_lost = index >= saved.intact or old in (0, None) or (index, 0) in saved.later
-                expect(may_be_lost, f"cell {index} of {name} is lost, although nothing removed it")
+                expect(
+                    saved.may_have_lost(index), f"cell {index} of {name} is lost, although nothing removed it"
+                )
                 cells.append(None)
             else:
                 value = int.from_bytes(found[:4], "little")
