@@ -254,9 +254,19 @@ def test_a_writer_without_a_lease_is_told_of_a_restore_even_if_its_mount_crashes
 def test_no_list_of_files_leaves_out_a_volume_whose_meta_servers_are_down(lab):
     lab.up("--volumes", 2, mounts=1)
     write_file(lab.path(0, "file"), b"data")
+
+    def drives_up() -> set[int]:
+        return {
+            it["id"] for server in lab.status()["servers"] for it in server["targets"] if it["state"] == "up"
+        }
+
+    destroyed = drives_up()
     lab.kill("meta-1", *lab.servers())
     lab.each("wipe", *lab.servers())
     lab.each("start", *lab.servers())
+    wait_until(
+        lambda: len(drives_up() - destroyed) == 3, "the manager knows that every drive has been replaced"
+    )
 
     def is_forgotten():
         status = lab.status()
