@@ -30,6 +30,16 @@ pub enum Error {
     Invalid(&'static str),
 }
 
+impl Error {
+    /// The text for a failure that the drive survives, which must not advise the operator to replace the drive.
+    pub(crate) fn cause(&self) -> String {
+        match self {
+            Self::Failed(cause) | Self::Damaged(cause) => cause.clone(),
+            other => other.to_string(),
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -220,7 +220,7 @@ impl Directory {
 
     /// Overwrites the volume's own sector, which is atomic and takes one sync.
     pub fn record_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
-        self.note_outcome(POSITIONS_FILE, self.write_positions(volume, positions))
+        self.note_outcome(POSITIONS_FILE, self.write_positions(volume, positions), Error::cause)
     }
 
     fn write_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
@@ -240,18 +240,19 @@ impl Directory {
 
     /// Atomically and durably replaces one of the [`SIDECAR_FILES`].
     pub fn write_sidecar(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        self.note_outcome(name, self.replace_sidecar(name, value))
+        self.note_outcome(name, self.replace_sidecar(name, value), io::Error::to_string)
     }
 
     /// Remembers a failure to write a small file, until a later write succeeds.
-    fn note_outcome<E: ToString>(
+    fn note_outcome<E>(
         &self,
         name: &str,
         outcome: std::result::Result<(), E>,
+        cause: fn(&E) -> String,
     ) -> std::result::Result<(), E> {
         match &outcome {
             Ok(()) => self.unsaved.lock().remove(name),
-            Err(error) => self.unsaved.lock().insert(name.into(), error.to_string()),
+            Err(error) => self.unsaved.lock().insert(name.into(), cause(error)),
         };
         outcome
     }
@@ -269,7 +270,7 @@ impl Directory {
             (postcard::to_stdvec(value).map_err(io::Error::other)?, format!("{name}.new"));
         // A crash may have left the temporary file behind.
         let _ = self.apply(&temporary, Mutation::Remove);
-        let file = self.create(&temporary).map_err(io::Error::other)?;
+        let file = self.create(&temporary).map_err(|error| io::Error::other(error.cause()))?;
         file.write(0, &[&checksum(&body).to_le_bytes()[..], &body].concat())?;
         file.sync()?;
         self.apply(&temporary, Mutation::Rename { to: &self.path.join(name) })?;
