@@ -33,9 +33,9 @@ impl Adapter {
             self.retrievals.refresh(&self.device, node, offset, &mut pages, |it| self.own_files.wait(&it));
         }
         if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-            let mut pieces = pages.chunks(PIPE_BYTES).zip((offset..).step_by(PIPE_BYTES));
-            pieces.try_for_each(|(piece, offset)| {
-                self.keep_pages(node, offset, piece, may_be_pinned)?;
+            let mut pieces = pages.chunks(PIPE_BYTES).zip((0..).step_by(PIPE_BYTES));
+            pieces.try_for_each(|(piece, start)| {
+                self.keep_pages(node, offset.checked_add(start)?, piece, may_be_pinned)?;
                 self.check_kept_pages(Check::Surplus);
                 Some(())
             });
