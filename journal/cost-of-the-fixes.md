@@ -64,3 +64,15 @@ The last comparison was with `8560dfb4`, whose drives also hash every block. A f
 | One `read` for each sample, alone, GiB/s | 9.14, 9.37, 8.92 | 8.74, 8.70, 8.84 |
 | CPU seconds for each GiB | 3.77, 3.29, 3.42 | 3.86, 4.08, 4.11 |
 | Of those, on the storage servers | 0.85, 0.78, 0.82 | 1.11, 1.26, 1.22 |
+
+## After format level 5
+
+`testing/measure/from-drives train` on a quiet machine of 32 cores, alternately, after one warm-up each. All the changes between the two commits are measured together.
+The likely cause of the gain is that a server no longer hashes a cold read. The gain in GiB/s is smaller than the spread of the older commit's runs, so it shows only that the job is no slower.
+
+| | 01a14f72 | a85794f5 |
+|---|---|---|
+| GiB/s | 5.57, 5.87, 4.93 | 6.17, 6.50, 6.30 |
+| p99.9, ms | 271, 281, 321 | 266, 342, 287 |
+| Checkpoint, GiB/s | 1.86, 2.01, 1.71 | 1.94, 2.24, 2.15 |
+| Servers' CPU-s for each GiB | 0.98, 0.95, 1.16 | 0.79, 0.76, 0.80 |

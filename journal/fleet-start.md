@@ -2,7 +2,16 @@
 
 **Summary.** In one of two runs of `catena-test fleet` at 01a14f72, the clients had not connected after ten minutes, and the manager handed over with no fault.
 There were four loops in which overload made more load, and one fault of the harness. Clients now get a compact table from a copy with its own lock,
-on threads that no server shares, and callers back off when a server sheds them.
+on threads that no server shares, and callers back off when a server sheds them. All now connect in 6 to 8 s.
+
+| Three alternating runs on a quiet machine of 32 cores | 01a14f72 | 013ed445 |
+|---|---|---|
+| All clients connected, s | 44.0, 33.1, 31.3 | 8.1, 6.5, 6.0 |
+| Sent by the manager, MiB | 5,813, 5,813, 5,547 | 1,234, 1,225, 1,233 |
+| Handovers | 0, 0, 0 | 0, 0, 0 |
+| Servers ready, s (slower, and not traced) | 13.0, 11.6, 12.0 | 14.6, 12.5, 13.5 |
+
+The old failure did not recur in these runs. Each commit ran its own harness.
 
 ## How it was traced
 
@@ -27,14 +36,14 @@ Each row includes those above it. We did not build them in another order.
    The limit is now a tenth of the descriptors, up to 4,096. Handshakes are still closed at 2,048 a second, so idle strangers lock others out no more easily. A caller that was shed backs off, up to 3 s.
 3. **Check-ins behind pages.** Encoding 6,000 pages took the leader's four threads longer than the rate limit allowed, so the backlog formed in the scheduler, ahead of the check-ins.
 4. **A handover moved the overload.** Users whose check-ins were late counted as stranded, the standby took over, and the whole crowd started again there.
-5. **The harness.** Linux shares busy processors between sessions. Each node had one, and all the clients shared one. That throttled the start by accident, and hid the second cause in most runs.
+5. **The harness.** Linux shares busy processors between sessions. Each node had one, and all the clients shared one. That probably throttled the start by accident, and hid the second cause in most runs.
 
 ## The table
 
 | Form | Bytes for each chain | Why not |
 |---|--:|---|
 | A whole chain, encoded once (01a14f72) | 64 | One allocation for each chain in each client: 92 million |
-| **Rows of members' numbers** | 11, with the members | |
+| **Rows of members' numbers** | 14, with the members | |
 | Immutable segments, one for each commit | Not built | Small segments would each repeat their members, and a new leader would send everything again |
 | Storage servers hand out the table | Not built | Needless at 1 GiB. It may be needed for 12,500 clients |
 
