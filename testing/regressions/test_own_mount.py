@@ -4,7 +4,19 @@ import errno
 import os
 
 import pytest
-from harness import PAGE, Lab, Mapping, attempt, eventually, expect, in_thread, libc, read_file, write_file
+from harness import (
+    PAGE,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    libc,
+    read_file,
+    write_file,
+)
 
 KINDS = {"fuseblk": [], "plain": ["--syncfs=false"], "read-only": ["--read-only"]}
 
@@ -62,6 +74,27 @@ def test_syncfs_and_the_own_calls_of_a_covered_mount_do_not_wait_for_each_other(
     in_thread(keep_reading)
     outcomes = [call.outcome(100) for call in [in_thread(store_and_sync), in_thread(change)]]
     expect(outcomes == [None, None], f"the calls give {outcomes}")
+
+
+def test_a_page_read_ends_although_a_covered_mount_is_synced_without_pause(lab: Lab) -> None:
+    lab.up()
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))
+    copy = os.open(lab.scratch / "copy", os.O_WRONLY | os.O_CREAT)
+    lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0))
+
+    def keep_syncing() -> None:
+        while True:
+            libc.syncfs(ours)
+
+    def send_shortened() -> int:
+        # The page read must ask the kernel for its size, which is slow on a covered mount.
+        os.ftruncate(theirs, 4 * PAGE)
+        os.ftruncate(theirs, 100)
+        return os.sendfile(copy, ours, 0, 4 * PAGE)
+
+    in_process(keep_syncing)
+    counts = in_thread(lambda: [send_shortened() for _ in range(50)]).outcome(60)
+    expect(counts == [100] * 50, f"the calls give {counts}")
 
 
 def test_a_read_only_mount_changes_nothing_through_a_writable_bind_mount(lab: Lab) -> None:

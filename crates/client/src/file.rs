@@ -89,7 +89,7 @@ impl Client {
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
         let core = &self.core;
-        core.drop_pages_of(|state| state.writable_opens > 0)?;
+        core.drop_pages_of(|state| state.needs_drop_to_sync())?;
         core.for_each_written(|inode| core.committing(inode, &mut inode.state.lock(), Core::sync))?;
         core.check_no_error_to_report()
     }

@@ -273,3 +273,19 @@ fn a_sync_with_nothing_to_save_commits_nothing_while_a_write_asks_meta() {
     });
     assert!(outcome.is_ok(), "the sync waited for meta");
 }
+
+#[test]
+fn a_sync_of_all_files_drops_pages_only_once_a_read_has_given_some() {
+    let cluster = Cluster::up();
+    let [client] = cluster.clients();
+    let file = File::open(&client, "file");
+    client.on_stale_pages(|_| ());
+    let mut lease = client.page_lease(file.handle).unwrap();
+    for _ in 0..2 {
+        lease.acquire().unwrap();
+        client.sync_all().unwrap();
+        assert!(lease.holds(), "the read must start again, although there was no page to write back");
+        client.sync_all().unwrap();
+        assert!(!lease.holds(), "the pages were not dropped");
+    }
+}

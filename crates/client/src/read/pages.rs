@@ -53,6 +53,8 @@ const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
 pub(crate) struct Pages {
     /// Pages may have been read since the last drop began.
     pub may_exist: bool,
+    /// Every one of those reads has yet to give its pages, so nothing can have been stored to them.
+    are_all_pending: bool,
     /// Counts the drops that have begun.
     drops: u64,
     /// When each page read in progress began, the oldest first.
@@ -190,6 +192,7 @@ impl PageLease {
         self.file.check_reads(state)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
         let (pages, now) = (&mut state.pages, Moment::now());
+        pages.are_all_pending |= !pages.may_exist;
         pages.may_exist = true;
         pages.readers += 1;
         pages.readers_awaited_until = pages.readers_awaited_until.max(now + awaited);
@@ -200,9 +203,11 @@ impl PageLease {
     /// Whether the bytes that were read since [`Self::acquire`] may become pages. If so, every drop that is needed for
     /// them has yet to begin. Otherwise the read must start again.
     pub fn holds(&self) -> bool {
-        let state = self.file.inode.state.lock();
-        self.held.is_some_and(|(drops, _)| drops == state.pages.drops)
-            && self.file.inode.session.allows_pages()
+        let pages = &mut self.file.inode.state.lock().pages;
+        let is_undropped = self.held.is_some_and(|(drops, _)| drops == pages.drops);
+        let holds = is_undropped && self.file.inode.session.allows_pages();
+        pages.are_all_pending &= !holds;
+        holds
     }
 }
 
@@ -237,6 +242,12 @@ impl State {
 
     pub(super) fn may_own_for_pages(&self) -> bool {
         self.writable_opens > 0 && Moment::now() >= self.pages.unowned_until
+    }
+
+    /// Whether a sync of all files needs this one's pages dropped. A drop makes the page reads in progress start again,
+    /// so needless ones could keep a read from ever finishing.
+    pub fn needs_drop_to_sync(&self) -> bool {
+        self.writable_opens > 0 && (!self.pages.are_all_pending || self.invalidator.is_dropping(self.id))
     }
 
     /// Begins a drop in the background, if there may be pages. `is_stale` says that their lease has ended or may have.
