@@ -13,6 +13,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
+| [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 
 ## Partly fixed
 
@@ -345,6 +346,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Stopping a detached mount unmounted the next one on its directory](stopping-a-detached-mount-unmounts-the-next.md) | hang or crash |
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
+| [A loop of `syncfs` calls kept a page read from ending](syncfs-loop-starved-a-page-read.md) | hang or crash |
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
 | [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |

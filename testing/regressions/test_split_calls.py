@@ -22,6 +22,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -196,6 +197,25 @@ def test_a_reader_that_waits_for_its_buffer_gets_one_version(lab: Lab, event: st
     # The rest of that version is lost with the process that had read it.
     expected, found = b"o" * (2 * MIB if event == "crash" and is_changed else length), reading.result()
     expect(found == expected, f"the read gives {summary(found)}")
+
+
+@known_issue("split-read-ends-early-at-a-takeover")
+@pytest.mark.parametrize("event", ["crash", "upgrade"])
+def test_a_split_read_is_not_cut_short_by_a_takeover(lab: Lab, event: str) -> None:
+    up(lab, length := 3 * MIB, mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, b"o" * length)
+    reader, buffer = os.open(here, os.O_RDONLY), buffer_with_late_tail(lab, length)
+    reading = in_process(lambda: buffer[: os.preadv(reader, [buffer], 0)])
+    wait_until(lambda: buffer[2 * MIB - 1] == ord("o"), "two parts have been read")
+    if event == "crash":
+        lab.crash("mount-0")
+    else:
+        lab.catena("remount", here.parent)
+    os.pwrite(os.open(there, os.O_WRONLY), b"c" * length, 0)
+    lab.signal(signal.SIGCONT, "mount-2")
+    found = reading.result()
+    expect(found in (b"o" * length, b"c" * length), f"the read gives {summary(found)}")
 
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
