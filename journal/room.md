@@ -45,10 +45,12 @@ A write that is beyond the limit but within the free space waits its turn. One t
 - *Ten seconds is enough to wait.* With slow drives, a third of the free space stays promised for longer, and writes that fitted were refused.
 - *Refusing the `write` is enough.* Python buffers `st_blksize`, 128 KiB, and writes the rest of a file inside the `close` whose error it ignores. So a first write of up to that size,
   or one shorter than its predecessor, may use the margin, and creating a file fails before the margin runs out.
+- *A last write is seldom the longest.* A pickle of 66 KB and then 100 KB was cut short in 122 saves in a row. A file's first MiB may now take full buffers from the margin.
+  Refusing to create files as soon as the cluster is full cured it too. But that leaves out files that exist, and refuses small files that fit.
 
 ## What remains
 
-- No file system can tell that a write is a program's last. If the refused write is the one inside an ignored `close`, and no shorter than the one before, the program sees nothing, as on a local disk.
+- No file system can tell that a write is a program's last. If the refused write is the one inside an ignored `close`, past the file's first MiB, and no shorter than the one before, the program sees nothing, as on a local disk.
 - Another program that fills a drive's file system takes room that was promised. The chunk tries other chains for 8 s, and the writes are then dropped with the usual errors.
 - A host that is silent past its lease loses its room if others are short of it.
 - The kernel tells the mount of stores to a mapping only at write-back.

@@ -162,6 +162,22 @@ def test_every_save_that_raised_nothing_loads(lab: Lab) -> None:
             expect(found == state_of(length), f"saving {name} raised nothing, and it loads as {found!r:.80}")
 
 
+def test_a_save_whose_second_write_is_its_last_and_longest_raises_or_loads(lab: Lab) -> None:
+    lab.up("--drive-gib=1", servers=1)
+    leave_free(lab, 20)
+    stream(lab.path(0, "rest"), 100 * KIB)
+    state = [piece(0, 66_000), piece(1, 120_000)]
+
+    def save(name: str) -> None:
+        sys.unraisablehook = lambda _: None
+        pickle.dump(state, lab.path(0, name).open("wb"))
+
+    for name in "abc":
+        if attempt(save, name, seconds=60) is None:
+            found = read_file(lab.path(1, name))
+            expect(found == pickle.dumps(state), f"a save raised nothing, and left only {len(found)} bytes")
+
+
 def test_a_log_keeps_its_lines_and_goes_on_once_there_is_room(lab: Lab) -> None:
     lab.up("--drive-gib=1", servers=1)
     log, accepted = os.open(lab.path(1, "log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND), []

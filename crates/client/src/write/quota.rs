@@ -13,9 +13,11 @@ use crate::piece::{CHUNK, Piece, indexes, pieces};
 use crate::{Error, Result, interrupt};
 
 /// Libraries buffer this much, which is the mount's `st_blksize`, and write the rest of a file as they close it. Programs
-/// often ignore an error there. So a write that may be such a rest, being the first or shorter than the one before, may
-/// use the cluster's margin, and a refusal falls on a write whose error the program sees.
+/// often ignore an error there. So a write that [may be such a rest](may_be_last_flush) may use the cluster's margin, and
+/// a refusal falls on a write whose error the program sees.
 const LIBRARY_BUFFER_BYTES: u64 = 128 << 10;
+/// In a stream of full buffers every write may be the last, so it may use the margin only until its file has this size.
+const MAX_STREAM_IN_MARGIN_BYTES: u64 = 1 << 20;
 
 /// A quota grant that an owner must ask for.
 pub(super) struct MissingQuota {
@@ -38,9 +40,8 @@ impl State {
         let grown = chunks.saturating_mul(CHUNK).min(self.attributes.size.max(range.end));
         let copied = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
         let overwritten = pieces(range.clone()).map(|piece| self.bytes_to_overwrite(piece)).sum();
-        let (mut missing, length) =
-            (self.missing_grant(grown, copied, overwritten)?, range.end - range.start);
-        missing.room.may_use_margin |= length <= LIBRARY_BUFFER_BYTES && length < owner.last_write_bytes;
+        let mut missing = self.missing_grant(grown, copied, overwritten)?;
+        missing.room.may_use_margin |= may_be_last_flush(range, owner.last_write_bytes);
         Some(missing)
     }
 
@@ -153,6 +154,14 @@ impl Core {
             outcome => outcome,
         }
     }
+}
+
+/// Whether the write is a file's first, is shorter than the one before, or did not fit into one buffer with it.
+fn may_be_last_flush(range: &Range<u64>, previous_bytes: u64) -> bool {
+    let length = range.end - range.start;
+    let overflowed = length.saturating_add(previous_bytes) > LIBRARY_BUFFER_BYTES;
+    length <= LIBRARY_BUFFER_BYTES
+        && (length < previous_bytes || overflowed && range.end <= MAX_STREAM_IN_MARGIN_BYTES)
 }
 
 fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()> {
