@@ -14,6 +14,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
+| [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
+| [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
 
 ## Partly fixed
 
@@ -108,6 +110,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock did not carry its holder's stores, so SQLite in WAL mode lost committed rows](lock-did-not-carry-stores.md) | lost data |
 | [A log that was appended to in bursts outgrew its message, and could not be read](log-outgrew-its-message.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
+| [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
@@ -415,6 +418,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
+| [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |

@@ -17,6 +17,7 @@ from harness import (
     eventually,
     expect,
     in_process,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -136,6 +137,17 @@ def test_a_synced_overwrite_that_an_older_copy_lacks_gives_an_error_until_it_is_
     expect_contents(lab.path(1, "other"), OLD)
     expect(eventually(lambda: not has_doubts(lab)), "the warning stays")
     lab.admin("fsck")
+
+
+@known_issue("truncated-file-is-needlessly-in-doubt")
+def test_a_file_that_was_truncated_before_the_loss_is_not_in_doubt(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, OLD + LOST)
+    os.truncate(here, len(OLD))
+    time.sleep(4)  # Nothing shows when the manager has heard how far the volume's log has come.
+    lose(lab, lambda: None)
+    expect_contents(there, OLD)
 
 
 def test_a_file_in_doubt_can_be_replaced_or_deleted(lab: Lab) -> None:

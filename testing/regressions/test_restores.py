@@ -8,10 +8,12 @@ import time
 from harness import (
     CHUNK,
     MIB,
+    Lab,
     attempt,
     eventually,
     expect,
     in_process,
+    known_issue,
     read_file,
     summary,
     wait_until,
@@ -107,6 +109,43 @@ def test_a_restore_puts_what_was_overwritten_in_doubt_and_keeps_what_was_only_ap
     lab.admin("accept", "--all")
     expect(attempt(read_file, there, CHUNK, 5) == b"later", "the accepted file cannot be read")
     lab.admin("fsck")
+
+
+def test_a_restore_lists_the_files_that_were_in_doubt_at_the_backup(lab: Lab) -> None:
+    lab.up("--etcd")
+    for name in "file", "untouched":
+        write_file(lab.path(0, name), b"first")
+    back_up(lab, "monday")
+    write_file(lab.path(0, "file"), b"later", 0)
+    assert restore(lab, "monday") == ["/file"]
+    assert isinstance(attempt(read_file, lab.path(1, "file"), seconds=60), OSError)
+    back_up(lab, "tuesday")
+    damaged = restore(lab, "tuesday")
+    expect(damaged == ["/file"], f"the restore lists {damaged}")
+
+
+@known_issue("truncated-file-is-needlessly-in-doubt")
+def test_an_append_after_a_backup_costs_a_file_that_was_truncated_before_it_nothing(lab: Lab) -> None:
+    lab.up("--etcd")
+    write_file(path := lab.path(0, "file"), b"kept and cut")
+    os.truncate(path, 4)
+    back_up(lab)
+    write_file(path, b"appended", 4)
+    damaged = restore(lab)
+    expect(not damaged and attempt(read_file, path) == b"kept", f"the file is in doubt: {damaged}")
+
+
+@known_issue("status-omits-files-that-a-restore-lost")
+def test_the_status_tells_of_files_that_a_restore_has_lost(lab: Lab) -> None:
+    lab.up("--etcd")
+    write_file(path := lab.path(0, "file"), os.urandom(MIB))
+    back_up(lab)
+    wait_until(lambda: stored_bytes(lab) >= 3 * MIB, "the drives report the file")
+    path.unlink()
+    wait_until(lambda: stored_bytes(lab) < MIB, "its chunk has been deleted", 90)
+    assert restore(lab) == ["/file"]
+    assert isinstance(attempt(read_file, lab.path(1, "file"), seconds=60), OSError)
+    expect(eventually(lambda: lab.admin("status", check=False).status != 0, 5), "the status tells of no loss")
 
 
 def test_an_append_after_a_backup_costs_a_file_that_was_once_in_a_snapshot_nothing(lab):

@@ -27,11 +27,12 @@ pub async fn record_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     let survey = Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree) };
-    let changed = tokio::task::block_in_place(|| survey.search_all())
+    let Found { changed, in_doubt } = tokio::task::block_in_place(|| survey.search_all())
         .context("every chain must serve, or be abandoned: see 'catena status'")?;
 
     let mut damaged = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
     damaged.extend(changed.iter().map(|it| it.chunk));
+    damaged.extend(in_doubt);
     damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
     let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
     let chains = BTreeSet::from_iter(changed.iter().filter(|it| it.is_overwritten).map(|it| it.chain));
@@ -63,16 +64,29 @@ struct Survey<'a> {
     expected: Expected,
 }
 
+#[derive(Default)]
+struct Found {
+    changed: Vec<Damage>,
+    /// The chunks that were in doubt at the backup already.
+    in_doubt: Vec<ChunkId>,
+}
+
 impl Survey<'_> {
-    fn search_all(&self) -> Result<Vec<Damage>, Error> {
+    fn search_all(&self) -> Result<Found, Error> {
         self.chunks.wait_for_table(Deadline::within(TIMEOUT))?;
         let chains = Vec::from_iter((0..self.chunks.chain_count()).map(ChainId));
-        let found = in_parallel(&chains, THREADS, |&chain| self.search(chain));
-        Ok(found.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        let mut all = Found::default();
+        for found in in_parallel(&chains, THREADS, |&chain| self.search(chain)) {
+            let Found { changed, in_doubt } = found?;
+            all.changed.extend(changed);
+            all.in_doubt.extend(in_doubt);
+        }
+        Ok(all)
     }
 
-    /// Notes the chain's chunks as seen, and returns those that have changed.
-    fn search(&self, chain: ChainId) -> Result<Vec<Damage>, Error> {
+    /// Notes the chain's chunks as seen, and returns those that are damaged.
+    fn search(&self, chain: ChainId) -> Result<Found, Error> {
+        let mut in_doubt = Vec::new();
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut unrecorded, mut changed) = (Vec::<ChunkCopy>::new(), Vec::new());
         let damage = |copy: &ChunkCopy, change| self.backup.damage(self.tree, chain, copy, change);
@@ -86,6 +100,9 @@ impl Survey<'_> {
                     unrecorded.clear();
                 }
                 if self.expected.see(chain, copy.chunk) {
+                    if self.tree.verdict(chain, copy.chunk).doubts(copy.version.chain, copy.length) {
+                        in_doubt.push(copy.chunk);
+                    }
                     match copy.in_place_change.and_then(|change| damage(&copy, change)) {
                         Some(found) => changed.push(found),
                         None => unrecorded.extend(self.backup.predates_records.then_some(copy)),
@@ -97,6 +114,6 @@ impl Survey<'_> {
                 }
             }
         }
-        Ok(changed)
+        Ok(Found { changed, in_doubt })
     }
 }

@@ -1,0 +1,14 @@
+# The status omits files that a restore has lost
+
+**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+
+**How it showed.** Three files were replaced or punched after a backup, which was then restored. The restore and `catena fsck` listed them, and they gave `EIO`.
+After `catena restore finish`, the status said `healthy`, and `doctor` found nothing.
+
+**Found by.** An outside tester of restores.
+
+**Cause.** A deleted chunk needs no record to give an error, so meta keeps none. Only a comparison of the tree with the chains finds it.
+
+**Fix.** None has been built. The restore could record missing chunks as lost ranges, and meta could report how many files have any.
+
+**Test.** `test_the_status_tells_of_files_that_a_restore_has_lost` in `testing/regressions/test_restores.py` is expected to fail.
