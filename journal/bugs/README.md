@@ -227,6 +227,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
+| [A `stat` gave the old size while a growing truncate's caller waited for a core](stat-misses-an-answered-truncate.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [The status says healthy during an outage, and overstates the free space](status-understates-trouble.md) | wrong answer |
 | [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
@@ -386,6 +387,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
 | [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
+| [After a crash, a snapshot's open file could not be opened again](inherited-view-cannot-be-opened-again.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |

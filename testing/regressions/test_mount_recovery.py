@@ -515,3 +515,18 @@ def test_a_lock_outlives_a_crash_while_the_managers_are_down(lab):
     expect(not rival.has_ended(60), "another host gets the lock")
     lab.do("start", "manager-0")
     expect(attempt(os.write, here, b"x") == 1, "the holder cannot write")
+
+
+@pytest.mark.parametrize("size", [10, MIB])
+def test_a_snapshots_file_that_was_open_during_a_crash_can_be_opened_again(lab, size: int) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), data := os.urandom(size))
+    lab.catena("snapshot", "create", lab.path(0), "old")
+    view = lab.path(0, ".snapshots/old/file")
+    kept = os.open(view, os.O_RDONLY)
+    lab.crash("mount-0")
+    # This waits for the successor's session.
+    write_file(lab.path(0, "other"), b"x")
+    opened = attempt(os.open, view, os.O_RDONLY)
+    expect(isinstance(opened, int), f"open gives {opened!r}")
+    expect(os.pread(opened, size, 0) == os.pread(kept, size, 0) == data, "the file has other bytes")

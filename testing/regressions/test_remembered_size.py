@@ -77,6 +77,38 @@ def test_a_store_past_the_end_is_gone_after_growth(lab: Lab, has_stats: bool) ->
         expect(found == b"kept\0\0\0\0late", f"after {call}, the old end has {found}")
 
 
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_a_stat_gives_the_size_of_a_truncate_whose_caller_waits_for_a_core(lab: Lab, is_mapped: bool) -> None:
+    def spin() -> None:
+        os.sched_setaffinity(0, {core})
+        while True:
+            pass
+
+    def grow(size: int) -> None:
+        # Such a thread does not take the core from another when it wakes.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.sched_setaffinity(0, {core})
+        os.ftruncate(ours, size)
+
+    lab.up()
+    core = max(os.sched_getaffinity(0))
+    spinner = in_process(spin)
+    here, there = lab.paths("file")
+    write_file(here, b"a" * PAGE)
+    ours = os.open(here, os.O_RDWR if is_mapped else os.O_WRONLY)
+    mapping = Mapping(ours, PAGE) if is_mapped else None
+    for size in range(2 * PAGE, 102 * PAGE, PAGE):
+        if mapping:
+            mapping.load(0, 1)
+        growth = in_thread(grow, size)
+        while os.stat(there).st_size < size and not growth.has_ended():
+            pass
+        found = os.fstat(ours).st_size
+        growth.result()
+        expect(found == size, f"another host has seen {size} bytes, and then fstat gives {found}")
+    spinner.kill()
+
+
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
 def test_the_position_after_an_append_is_right_under_a_lock(lab: Lab, lock: Callable[..., None]) -> None:
     lab.up()

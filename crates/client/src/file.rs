@@ -293,7 +293,7 @@ impl Core {
         kind: Kind,
         options: OpenOptions,
     ) -> Result<()> {
-        if !state.held || !inode.session.is_valid() {
+        if !state.allows(Want::Name) || !inode.session.is_valid() {
             self.lease(inode, state, Want::Name)?;
         }
         match (kind, state.attributes.kind) {

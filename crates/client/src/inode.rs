@@ -82,6 +82,8 @@ pub(crate) struct State {
     pub serial: Serial,
     /// Meta keeps the inode alive for this client.
     pub held: bool,
+    /// Meta has described the inode to this process. A successor inherits a hold without that.
+    is_described: bool,
     /// The sequence number of the session's latest call when a hold or a lease was last recalled or given up. The inode
     /// stays cached until all calls up to that number are over, so that `serial` can reject a late grant.
     pub remember_until: u64,
@@ -198,6 +200,7 @@ impl State {
             invalidator,
             serial: Serial(0),
             held: false,
+            is_described: false,
             remember_until: 0,
             attributes,
             target: None,
@@ -274,7 +277,7 @@ impl State {
 
     pub fn allows(&self, want: Want) -> bool {
         match want {
-            Want::Name => self.held,
+            Want::Name => self.held && self.is_described,
             Want::Status | Want::StatusIfHeard => self.names && self.knows_contents(),
             Want::WriteBack => self.owner.is_some(),
             _ if self.owns_only_for_stores() => false,
@@ -353,7 +356,7 @@ impl State {
 
     /// Takes the attributes and the rights in `info`, which the caller knows to be current.
     pub fn adopt(&mut self, info: &InodeInfo, sent: Moment) {
-        self.held = true;
+        (self.held, self.is_described) = (true, true);
         self.is_immutable = info.is_immutable;
         self.recently_used = true;
         self.names |= info.names;

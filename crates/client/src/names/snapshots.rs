@@ -15,7 +15,7 @@ impl Core {
         let directory = self.inode(directory)?;
         let mut state = directory.state.lock();
         state.recently_used = true;
-        if state.held { Ok(()) } else { self.lease(&directory, &mut state, Want::Name) }
+        if state.allows(Want::Name) { Ok(()) } else { self.lease(&directory, &mut state, Want::Name) }
     }
 }
 

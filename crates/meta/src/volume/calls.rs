@@ -301,7 +301,10 @@ impl Volume {
                 return self.acquire(waiter.context(), *inode, *want).map(reply);
             }
             Operation::FollowSize { inode } => {
-                self.follow(*inode, client)?;
+                // A successor does not know which of its open files are views, whose sizes never change.
+                if self.tree.view(*inode).is_none() {
+                    self.follow(*inode, client)?;
+                }
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
             Operation::AnnounceSize { inode, end } => {

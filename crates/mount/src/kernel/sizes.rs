@@ -165,6 +165,11 @@ impl RememberedSize {
         matches!(self.update, Update::Resizing { .. })
     }
 
+    /// Whether the kernel may have less than `size` until it has acted on an update.
+    pub fn depends_on_answer(&self, size: u64) -> bool {
+        matches!(self.update, Update::Answered { .. }) && self.applied < size
+    }
+
     /// One range that covers the passed sizes at which a new request may be an append.
     pub fn passed(&self) -> Option<RangeInclusive<u64>> {
         let lasting = self.passed.iter().filter(|passed| passed.last_request == u64::MAX);

@@ -11,6 +11,7 @@ mod lower;
 mod page_reads;
 mod raise;
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -27,6 +28,7 @@ pub use self::page_reads::PageFit;
 use super::ToErrno;
 use crate::fuse::Device;
 use crate::fuse::abi::InHeader;
+use crate::fuse::own_calls::remembered_size;
 use crate::fuse::queue::Queue;
 use crate::fuse::settle::Settles;
 use crate::kernel::files::Files;
@@ -94,10 +96,21 @@ impl Sizes {
         if found.size < high && !self.try_to_lower(node, BRIEF_WAIT, &|| self.client.size(inode))? {
             self.adjust_soon(node);
         }
-        if self.look(node, |it| it.low() < found.size) {
-            self.raise_from(node, (found.size, epoch), false, &|| self.client.size(inode))?;
+        // If a truncate comes between, the raise is to a later size. The reply must then have that size too.
+        let latest = Cell::new(found);
+        if self.may_have_less(node, found.size) {
+            let fetch = || self.client.getattr(inode).inspect(|&it| latest.set(it)).map(|it| it.size);
+            self.raise_from(node, (found.size, epoch), false, &fetch)?;
         }
-        Ok(found)
+        Ok(latest.get())
+    }
+
+    /// Whether a `stat` could get less than `size` from the kernel. A truncate's size counts only once its caller has woken
+    /// up and applied it.
+    fn may_have_less(&self, node: u64, size: u64) -> bool {
+        self.look(node, |it| it.low() < size)
+            || (self.look(node, |it| it.depends_on_answer(size))
+                && !remembered_size(node).is_ok_and(|remembered| remembered >= size))
     }
 
     /// Fetches the attributes for the `GETATTR` of an `lseek`, which then uses the kernel's size.
