@@ -20,9 +20,11 @@ from harness import (
     Mapping,
     attempt,
     checked,
+    eventually,
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -131,15 +133,17 @@ def test_without_a_lock_the_position_after_an_append_ignores_other_hosts(lab: La
     assert (ours.tell(), read_file(lab.path(1, "log"))) == (4, b"theirsours")
 
 
+def write_unseen(lab: Lab, descriptor: int, offset: int, data: bytes = b"x") -> object:
+    """Its `io_submit` has returned before the mount can look."""
+    lab.signal(signal.SIGSTOP, "mount-0")
+    # A settle that an earlier write has started may have the inode lock.
+    write = in_thread(lambda: AsyncIo.write(descriptor, data, offset).wait()).settle(0.2)
+    lab.signal(signal.SIGCONT, "mount-0")
+    return write.outcome()
+
+
 def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_late(lab: Lab) -> None:
     """Such a raise can make the kernel let an append go, which then looks like this write."""
-
-    def write_unseen(offset: int) -> object:
-        lab.signal(signal.SIGSTOP, "mount-0")
-        write = AsyncIo.write(ours, b"x", offset)
-        lab.signal(signal.SIGCONT, "mount-0")
-        return attempt(write.wait)
-
     lab.up(mounts=3)
     here, there, _ = lab.paths("file")
     write_file(here, b"11")
@@ -149,9 +153,38 @@ def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_l
         os.fstat(ours)
     os.pwrite(ours, b"33", 4)
     time.sleep(2.1)
-    assert [write_unseen(3), getattr(write_unseen(2), "errno", None)] == [1, errno.EINTR]
+    assert [write_unseen(lab, ours, 3), getattr(write_unseen(lab, ours, 2), "errno", None)] == [
+        1,
+        errno.EINTR,
+    ]
     assert read_file(there) == b"112x33"
-    assert (write_unseen(2), read_file(there)) == (1, b"11xx33")
+    assert (write_unseen(lab, ours, 2), read_file(there)) == (1, b"11xx33")
+
+
+def test_writes_at_a_size_that_was_raised_without_the_lock_are_not_refused_for_ever(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, b"11")
+    ours = os.open(here, os.O_WRONLY | os.O_DIRECT)
+    write_file(there, bytes(100), 2)
+    with inode_lock_held(lab, ours):
+        os.fstat(ours)
+    # No write repeats the bytes of a refused one.
+    expect(eventually(lambda: write_unseen(lab, ours, 2, os.urandom(16)) == 16), "every write is refused")
+
+
+@pytest.mark.parametrize("event", ["upgrade", "crash"])
+def test_a_successor_refuses_no_write_inside_a_file_of_unchanging_size(lab: Lab, event: str) -> None:
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(there, b"." * 1000)
+    ours = os.open(here, os.O_WRONLY | os.O_DIRECT)
+    lab.crash("mount-0") if event == "crash" else lab.catena("remount", here.parent)
+    with inode_lock_held(lab, ours):
+        os.fstat(ours)
+    outcomes = [write_unseen(lab, ours, offset) for offset in range(0, 1000, 100)]
+    expect(outcomes == [1] * 10, f"the writes give {outcomes}")
+    assert read_file(there) == b"x".ljust(100, b".") * 10
 
 
 def test_sendfile_gives_no_zeros_and_no_error_beside_truncates_and_writes(lab: Lab) -> None:
@@ -227,12 +260,23 @@ def test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back(lab: Lab, has_ap
     expect(os.lseek(reader, 0, os.SEEK_END) == os.stat(there).st_size, "the size stays inflated")
 
 
-def test_a_frozen_mounts_kernel_ends_an_asynchronous_read_at_the_old_size(lab: Lab) -> None:
-    """A kernel limit: it sends no request, and nothing runs that could inflate the size."""
+def read_at_the_old_end_while_frozen(lab: Lab, with_supervisor: bool) -> object:
     lab.up()
     here, there = lab.paths("file")
     write_file(there, b"a")
     reader = os.open(here, os.O_RDONLY | os.O_DIRECT)
+    if with_supervisor:
+        os.kill(lab.supervisor("mount-0"), signal.SIGSTOP)
     lab.signal(signal.SIGSTOP, "mount-0")
     write_file(there, b"b", 1)
-    assert attempt(lambda: AsyncIo.read(reader, 1, 1).wait()) == 0
+    return attempt(lambda: AsyncIo.read(reader, 1, 1).wait())
+
+
+@known_issue("false-end-of-file-at-the-remembered-size")
+def test_a_frozen_serving_process_causes_no_false_end_of_file(lab: Lab) -> None:
+    expect(read_at_the_old_end_while_frozen(lab, with_supervisor=False) != 0, "the read ends at the old size")
+
+
+def test_a_frozen_mounts_kernel_ends_an_asynchronous_read_at_the_old_size(lab: Lab) -> None:
+    """A kernel limit: it sends no request, and nothing runs that could inflate the size."""
+    assert read_at_the_old_end_while_frozen(lab, with_supervisor=True) == 0

@@ -144,6 +144,9 @@ impl Adapter {
             (false, true) => Place::AtPassedSize,
             (false, false) => Place::Elsewhere,
         };
+        if (place, seen) == (Place::AtPassedSize, WriteKind::Unknown) {
+            self.sizes.forget_passed_soon(node);
+        }
         decide(place, seen, repetition)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
@@ -63,6 +63,13 @@ struct Record {
     updater: Option<u32>,
     access: ((u32, u32, u16), u8),
     has_pages: bool,
+    /// Those of `earlier_sizes` that a raise has passed. Release 0.1.0 ignores it, and its own records end before it.
+    #[serde(deserialize_with = "unless_ended")]
+    passed: Option<Vec<Range<u64>>>,
+}
+
+fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 impl KernelFile {
@@ -74,10 +81,8 @@ impl KernelFile {
     pub fn restore_all(records: &Records) -> anyhow::Result<HashMap<u64, Box<Self>>> {
         let (count, inherited) = records.inherit_many(FILE, |record: Record, saved| {
             let Record { node, earlier_sizes, updater, access: (access, _), has_pages, .. } = record;
-            let passed = earlier_sizes
-                .first()
-                .zip(earlier_sizes.last())
-                .map(|(first, last)| first.start..=last.end - 1);
+            let passed = record.passed.unwrap_or(earlier_sizes);
+            let passed = passed.first().zip(passed.last()).map(|(first, last)| first.start..=last.end - 1);
             let highest = record.raising.into_iter().chain(record.latest).fold(record.highest, u64::max);
             let (size, paged_size) =
                 (RememberedSize::inherited(highest, passed, updater), highest % INFLATED_SIZE);
@@ -101,7 +106,7 @@ impl KernelFile {
         if std::mem::replace(&mut self.summary, summary) == self.summary {
             return;
         }
-        let earlier_sizes = match passed {
+        let earlier_sizes = match passed.clone() {
             Some(passed) if low < high => {
                 vec![Range { start: passed.start.min(low), end: passed.end.max(high) }]
             }
@@ -117,8 +122,24 @@ impl KernelFile {
             updater,
             access,
             has_pages,
+            passed: Some(Vec::from_iter(passed)),
             ..Record::default()
         };
         records.save(&mut self.saved, FILE, &record);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_may_end_before_its_passed_sizes() {
+        let decode = |bytes: &[u8]| postcard::from_bytes::<Record>(bytes).map(|it| (it.has_pages, it.passed));
+        let record = Record { has_pages: true, passed: Some(Vec::new()), ..Record::default() };
+        let mut buffer = [0; 64];
+        let bytes = postcard::to_slice(&record, &mut buffer).unwrap();
+        assert_eq!(decode(bytes), Ok((true, Some(Vec::new()))));
+        assert_eq!(decode(&bytes[..bytes.len() - 2]), Ok((true, None)));
     }
 }

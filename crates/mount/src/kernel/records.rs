@@ -4,6 +4,7 @@
 //! be right whether or not the kernel got that reply.
 //!
 //! Values are encoded by position, and read by the next and the previous release. To change one, add a version.
+//! A reader ignores any bytes after the fields that it knows.
 //!
 //! A process that cannot take over closes the table before it drops any record, so that another binary can still try.
 

@@ -178,7 +178,7 @@ impl World {
                 match self.mount.pursue(Wanted { size, epoch, is_urgent: true, prefers_lock: false }) {
                     Step::Done => call.step = Self::RETURNED,
                     Step::FetchAgain => call.step = 1,
-                    Step::Raise => {}
+                    Step::Raise => self.mount.measure_before_raise(self.kernel_size),
                     _ => return Ok(()),
                 }
             }

@@ -76,7 +76,7 @@ pub enum Caller {
 struct Raise {
     size: u64,
     holder: Option<Holder>,
-    /// What `low` was when the raise began.
+    /// The kernel had at least this when the raise began.
     from: u64,
 }
 
@@ -173,7 +173,12 @@ impl RememberedSize {
     /// One range that covers the passed sizes at which a new request may be an append.
     pub fn passed(&self) -> Option<RangeInclusive<u64>> {
         let lasting = self.passed.iter().filter(|passed| passed.last_request == u64::MAX);
-        lasting.map(|passed| passed.sizes.clone()).reduce(|all, sizes| cover(&all, &sizes))
+        let passing = self.raise.and_then(|raise| self.passed_by(raise));
+        lasting.map(|passed| passed.sizes.clone()).chain(passing).reduce(|all, sizes| cover(&all, &sizes))
+    }
+
+    fn passed_by(&self, Raise { size, from, .. }: Raise) -> Option<RangeInclusive<u64>> {
+        (from < size).then(|| from..=self.high.min(size - 1))
     }
 
     /// Whether a reply to a `stat` or a lookup that has this size must be voided. If it changed the kernel's size, its caller
@@ -226,16 +231,25 @@ impl RememberedSize {
         }
     }
 
+    /// The kernel has shown this size between [`Step::Raise`] and the notification, which therefore passes no smaller one.
+    pub fn measure_before_raise(&mut self, size: u64) {
+        if let Some(raise) = &mut self.raise {
+            raise.from = raise.from.max(size.min(self.high));
+        }
+    }
+
     /// `is_writable` says whether the file is open for writing by now.
     pub fn end_raise(&mut self, is_applied: bool, is_writable: bool) {
-        let Some(Raise { size, holder, from }) = self.raise.take() else { return };
+        let Some(raise @ Raise { size, holder, .. }) = self.raise.take() else { return };
         let last_request = match holder.filter(|_| holder == self.holder) {
             Some(Holder::Other { .. }) => None,
             Some(Holder::Write { request }) => Some(request),
             Some(Holder::Barrier { .. }) | None => Some(u64::MAX),
         };
-        if let Some(last_request) = last_request.filter(|_| is_writable && from < size) {
-            self.pass(Passed { sizes: from..=self.high.min(size - 1), last_request });
+        if let Some(last_request) = last_request.filter(|_| is_writable)
+            && let Some(sizes) = self.passed_by(raise)
+        {
+            self.pass(Passed { sizes, last_request });
         }
         self.high = self.high.max(size);
         if is_applied {
@@ -376,6 +390,19 @@ fn cover(first: &RangeInclusive<u64>, second: &RangeInclusive<u64>) -> RangeIncl
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_successors_raise_passes_only_the_sizes_that_the_kernel_can_have() {
+        for (wanted, passed) in [(10, None), (20, Some(10..=10))] {
+            let mut size = RememberedSize::inherited(10, None, None);
+            let wanted = Wanted { size: wanted, epoch: 0, is_urgent: true, prefers_lock: false };
+            assert_eq!(size.pursue(wanted), Step::Raise);
+            size.measure_before_raise(10);
+            assert_eq!(size.passed(), passed);
+            size.end_raise(true, true);
+            assert_eq!(size.passed(), passed);
+        }
+    }
 
     #[test]
     fn an_lseek_never_reads_an_inflated_size() {

@@ -204,10 +204,16 @@ fn records_keep_their_layout() {
             &[0, 8, 8, 1, 1, 1, 1, 1, 100, 1, 2, 0, 1, 1, 100, 1, 1, 9]
         ]
     );
-    assert_eq!(
-        process.saved(records::FILE),
-        [[0, 7, 0, 0, 20, 20, 1, 10, 20, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0]]
-    );
+    let (released, passed) = ([0, 7, 0, 0, 20, 20, 1, 10, 20, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0], [1, 0]);
+    assert_eq!(process.saved(records::FILE), [[&released[..], &passed].concat()]);
+}
+
+#[test]
+fn a_successor_takes_no_possible_size_for_a_passed_one() {
+    let process = Process::first();
+    let node = process.look_up("a", &file(10));
+    process.files.change(node, |file| file.size.end_write(2, 20, false));
+    assert_eq!(process.crash().files.look(node, |file| file.size.passed()), Some(None));
 }
 
 /// `cargo test --release -p catena-mount a_million -- --ignored --nocapture`

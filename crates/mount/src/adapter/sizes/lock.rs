@@ -92,6 +92,29 @@ impl Sizes {
         Ok(Some(lock))
     }
 
+    /// Has another thread hold the lock until the writes in flight have ended. No append can then be at a passed size. If they
+    /// take long, those sizes stay, and the next write that meets one asks again.
+    pub fn forget_passed_soon(self: &Arc<Self>, node: u64) {
+        const MAX_WAIT: Duration = Duration::from_millis(250);
+        if !self.forgetting.lock().insert(node) {
+            return;
+        }
+        let sizes = self.clone();
+        self.threads.run(move || {
+            let have_writes_ended = sizes.queue.watch(node);
+            if let Ok(Some(_lock)) = sizes.try_lock(node, MAX_WAIT) {
+                let began = Instant::now();
+                while sizes.queue.has_write(node) && began.elapsed() < MAX_WAIT {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                if have_writes_ended() {
+                    sizes.change(node, RememberedSize::forget_writes);
+                }
+            }
+            sizes.forgetting.lock().remove(&node);
+        });
+    }
+
     fn hold(
         self: &Arc<Self>,
         node: u64,

@@ -52,6 +52,8 @@ pub struct Sizes {
     pub is_quiescing: AtomicBool,
     /// The nodes that are being [adjusted](Self::adjust_soon).
     adjusting: Mutex<HashSet<u64>>,
+    /// The nodes whose passed sizes are being [forgotten](Self::forget_passed_soon).
+    forgetting: Mutex<HashSet<u64>>,
     /// Each call that waits long for an update has a copy.
     held_up: Arc<()>,
     /// Stands for the request of the next settle. It is odd, and the kernel's numbers are even.
@@ -61,7 +63,7 @@ pub struct Sizes {
 impl Sizes {
     /// Follows the sizes of open files, until the result is dropped.
     pub fn start(client: Client, files: Arc<Files>, device: Arc<Device>) -> std::io::Result<Arc<Self>> {
-        let (settles, queue, changing, is_quiescing, adjusting, held_up) = Default::default();
+        let (settles, queue, changing, is_quiescing, adjusting, forgetting, held_up) = Default::default();
         let (next_settle, threads) = (AtomicU64::new(1), ThreadPool::new("sizes", MAX_THREADS));
         let sizes = Arc::new(Self {
             client,
@@ -73,6 +75,7 @@ impl Sizes {
             changing,
             is_quiescing,
             adjusting,
+            forgetting,
             held_up,
             next_settle,
         });

@@ -92,6 +92,12 @@ impl Sizes {
                     (_lock, wanted.prefers_lock) = (self.lock_while(node, may_wait).unwrap_or(None), false);
                 }
                 Step::Raise => {
+                    if !self.look(node, RememberedSize::is_exact)
+                        && size != INFLATED_SIZE
+                        && let Ok(remembered) = remembered_size(node)
+                    {
+                        self.change(node, |it| it.measure_before_raise(remembered));
+                    }
                     let outcome = self.notify(node, size);
                     let is_writable = is_writable();
                     self.change(node, |it| it.end_raise(outcome.is_ok(), is_writable));
