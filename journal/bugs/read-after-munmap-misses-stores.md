@@ -1,6 +1,6 @@
 # Another host's read just after `munmap` can miss the stores
 
-**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A program stored to a mapping, called `munmap` without `msync` or `close`, and had another host read the file. The read gave the old bytes.
 The stores arrived a moment later. This needs a drop of the pages at that time, or a write-back that waits for over 2 s, and came with [the lease for pages](../leased-pages.md).
@@ -22,16 +22,19 @@ Before Linux 6.16, `munmap` does not wait for the answers at all (until commit `
 On those kernels, the pages of a file that is open for writing are now read only under ownership, and a drop also waits for the write-backs that the kernel has queued.
 
 **The kernel's part.** It reports no first store: `fuse_page_mkwrite` sends no request (`fs/fuse/file.c:2591` in 6.12.124). And `munmap` cannot fail: `fuse_vma_close` returns `void` (line 2568).
-The mount can delay `munmap` only by holding a write-back, whose pages then cannot be dropped. So there are two cases in which it must let go. `msync`, `fsync`, `close` and an unlock are enough in both.
+The mount can delay `munmap` only by holding a write-back, whose pages then cannot be dropped. `msync`, `fsync`, `close` and an unlock are always enough.
 
-- A host that is cut off until its lease ends must drop its pages. Its stores arrive when it returns, or are [reported as dropped](late-store-replaced-a-synced-write.md).
-  Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited.
-  But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too. So that was not kept.
-- If another host has unsynced stores to the file too, each holds a write-back for the other. That host's `read` waits, but its held pages stay a moment longer.
-  So do its other pages if it is truncating the file, since its kernel then writes none back (`fuse_set_nowrite`).
+A host that is cut off until its lease ends must drop its pages. Its stores arrive when it returns, or are [reported as dropped](late-store-replaced-a-synced-write.md).
+Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited.
+But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too. So that was not kept.
+
+**What is left.** If another host has unsynced stores to the file too, each holds a write-back for the other. That host's `read` waits, but its held pages stay a moment longer.
+So do its other pages if its kernel writes none back for 1 s, as in a truncate (`fuse_set_nowrite`) or behind a full queue. `drop_pages_outside` then carries on, and `munmap` returns.
+That limit is the mount's own. Without it, a truncate that has sent no request could wait for the held write-back for ever.
 
 **Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out.
 Before Linux 6.16, hosts that open a file for writing and only read its mapping take turns.
 
 **Test.** `test_another_host_sees_the_stores_after_munmap` and the four tests after it, in `testing/regressions/test_mapped_stores.py`.
 `test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later` pins the kernel's part.
+`test_the_mapping_of_a_host_whose_write_backs_stall_is_current_after_another_hosts_munmap` is expected to fail.

@@ -1,8 +1,8 @@
 # A split call that the mount cannot see is atomic only request by request
 
-**Status:** kernel limit. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** Not observed. It is what [joining split calls](../split-calls.md) leaves.
+**How it showed.** Another host read a chunk that had part of a 32-bit program's write. It is what [joining split calls](../split-calls.md) leaves.
 
 **Found by.** Reading the kernel's source for that design.
 
@@ -16,4 +16,7 @@ The mount reads the call from `/proc`, or finds its other requests in the queue.
 | An asynchronous read or overwrite, while the host has 1,536 such requests in flight | The kernel sends no further part until one has been answered (`fs/fuse/dev.c:125`). An append waits for room, and fails after 30 s. |
 | Before Linux 6.13, an asynchronous vector whose segments average under a page, unless it extends the file | Its parts look like short calls. Waiting for a next part would delay each short asynchronous call by up to 20 ms. |
 
-**Test.** `test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `testing/regressions/test_inspected_callers.py`, which `make test-kernels` runs. The other rows have no test.
+The mount receives each of these requests, and could delay or refuse those that may be parts. It does so only for the appends named above.
+
+**Test.** `test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `testing/regressions/test_inspected_callers.py`, which `make test-kernels` runs.
+`test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk` in `test_split_calls.py` is expected to fail. The last two rows have no test.

@@ -27,6 +27,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -36,7 +37,7 @@ from harness import (
 
 RWF_NOAPPEND = 0x20
 IO_URING_SETUP, IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
-IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
+IORING_OP_WRITEV, IORING_OP_WRITE, IOSQE_ASYNC = 2, 23, 0x10
 MAP_FIXED, MAP_32BIT = 0x10, 0x40
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 
@@ -521,7 +522,7 @@ def test_a_noappend_write_far_beyond_the_end_goes_there_or_fails(lab):
     expect(found == expected, f"{outcome!r} left {summary(found)}")
 
 
-def write_through_ring(lab, descriptor, data, offset, flags, reused=None):
+def write_through_ring(lab, descriptor, data, offset, flags, reused=None, entry_flags=0):
     """Its entry or its vector may be `reused` before the mount can look. Returns the kernel's result."""
     parameters = ctypes.create_string_buffer(120)
     ring = libc.syscall(IO_URING_SETUP, 1, parameters)
@@ -529,10 +530,12 @@ def write_through_ring(lab, descriptor, data, offset, flags, reused=None):
         pytest.skip("io_uring is not allowed")
     tail, completions = (struct.unpack_from("I", parameters, position)[0] for position in (44, 100))
     queues, entry = mmap.mmap(ring, PAGE), mmap.mmap(ring, 64, offset=IORING_OFF_SQES)
-    buffer = ctypes.create_string_buffer(data)
+    buffer = ctypes.c_char.from_buffer(data if isinstance(data, mmap.mmap) else bytearray(data))
     vector = (ctypes.c_size_t * 2)(ctypes.addressof(buffer), len(data))
     address = ctypes.addressof(vector)
-    struct.pack_into("B3xIQQII", entry, 0, IORING_OP_WRITEV, descriptor, offset, address, 1, flags)
+    struct.pack_into(
+        "BB2xIQQII", entry, 0, IORING_OP_WRITEV, entry_flags, descriptor, offset, address, 1, flags
+    )
     struct.pack_into("I", queues, tail, 1)
     # io_uring polls the file, which takes a request until the kernel knows that the mount has no `poll`.
     select.select([], [descriptor], [])
@@ -611,6 +614,7 @@ def test_a_direct_overwrite_through_a_ring_is_not_refused_because_its_process_us
     [
         ("vector", 4),
         ("entry", 1),
+        pytest.param("entry", 4, marks=known_issue("noappend-write-is-appended")),
     ],
 )
 def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused, offset):
@@ -628,16 +632,28 @@ def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused
     expect((outcome, found) == (1, old[:offset] + b"X" + old[offset + 1 :]), f"{outcome} left {found}")
 
 
-def test_a_noappend_write_at_the_remembered_end_is_appended_if_its_entry_is_reused(lab):
-    """A kernel limit: the request lacks the flag, and the program has erased its only other copy."""
-    require_flags(RWF_NOAPPEND)
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(here, b"head")
-    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
-    write_file(there, b"theirs", 4)
-    outcome = write_through_ring(lab, descriptor, b"X", 4, RWF_NOAPPEND, "entry")
-    assert (outcome, read_file(there)) == (1, b"headtheirsX")
+@pytest.mark.parametrize("is_late", [False, True], ids=["prompt", "late"])
+@pytest.mark.parametrize("size", [6, 16 * MIB], ids=["short file", "file ends at the second part"])
+def test_a_refused_long_append_leaves_no_part_and_can_be_repeated(lab, size, is_late):
+    def append():
+        return write_through_ring(lab, descriptor, record, 0, os.RWF_APPEND, "entry", IOSQE_ASYNC)
+
+    if libc.syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120)) < 0:
+        pytest.skip("io_uring is not allowed")
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("log")
+    descriptor = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    record = record_of_two_parts(lab, is_late)
+    write_file(there, theirs := b"t" * size, 0)
+    lab.signal(signal.SIGSTOP, "mount-2")
+    ours = in_thread(append)
+    ours.has_ended(2)
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome, found = ours.outcome(60), read_file(there)
+    expect((outcome, found) == (-errno.EINTR, theirs), f"{outcome!r} left {summary(found)}")
+    outcome, found = attempt(append, seconds=60), read_file(there)
+    is_whole = (outcome, found) == (len(record), theirs + record[:])
+    expect(is_whole, f"repeated, it gives {outcome!r} and leaves {summary(found)}")
 
 
 @pytest.mark.parametrize(

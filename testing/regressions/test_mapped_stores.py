@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import random
 import re
@@ -33,7 +34,7 @@ from harness import (
 )
 
 CURRENT_DIRECTORY, RENAME_EXCHANGE = -100, 2
-PUNCH_AND_KEEP_SIZE = 3
+PUNCH_AND_KEEP_SIZE, MAP_FIXED = 3, 0x10
 
 
 def opened(path):
@@ -429,6 +430,27 @@ def test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_host
         assert read_file(paths[2], 0, last + 3) == b"t" * last + b"new"
 
 
+@known_issue("read-after-munmap-misses-stores")
+def test_the_mapping_of_a_host_whose_write_backs_stall_is_current_after_another_hosts_munmap(lab):
+    skip_before_linux_6_16()
+    lab.up(mounts=3)
+    paths, last = lab.paths("file"), 64 * MIB
+    write_file(paths[2], bytes(last + PAGE))
+    os.utime(paths[2], (0, 0))
+    ours, theirs = (Mapping(opened(path), last + PAGE) for path in paths[:2])
+    device = os.stat(paths[1]).st_dev
+    theirs.load(0, last + PAGE)
+    theirs.store(0, b"t" * last)
+    ours.store(last, b"new")
+    # The write-back that the other host holds takes the only place in its kernel's queue. Once that has been
+    # answered, its drop has thousands of pages to write back before it reaches the last.
+    connection = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device))
+    (connection / "max_background").write_text("1")
+    ours.unmap()
+    found = theirs.load(last, 3)
+    expect(found == b"new", f"munmap has returned, and another host's mapping has {found}")
+
+
 def test_a_page_whose_own_write_back_waits_is_current_after_another_hosts_munmap(lab):
     lab.up(mounts=3)
     size, last = 1000 * PAGE, 999 * PAGE
@@ -814,7 +836,8 @@ def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
     read_slowly_into_a_mapping(lab, lambda: [os.close(os.open(here, os.O_RDONLY)), here.stat(), there.stat()])
 
 
-@pytest.mark.parametrize("caller, seconds", [("visible", 1), ("asynchronous", 1), ("visible", 7)])
+@pytest.mark.parametrize("seconds", [1, 7])
+@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
 def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller, seconds):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), caller, True, seconds)
@@ -852,23 +875,37 @@ def test_callers_that_store_and_read_do_not_hold_each_other_up(lab):
     expect(all(call.outcome(40) is None for call in calls), "the calls take for ever, or fail")
 
 
-def test_a_stalled_read_outlasts_the_drop_of_another_file(lab):
-    lab.up()
+def read_into_memory(descriptor, buffer, caller):
+    if caller == "asynchronous":
+        return AsyncIo(AsyncIo.READ, descriptor, buffer, 0).wait()
+    return checked(libc.pread(descriptor, ctypes.addressof(buffer), len(buffer), 0))
+
+
+STALLED_CALLERS = [
+    "visible",
+    pytest.param("asynchronous", marks=known_issue("stalled-asynchronous-read-is-refused")),
+]
+
+
+@pytest.mark.parametrize("caller", STALLED_CALLERS)
+def test_a_stalled_read_outlasts_the_drop_of_another_file(lab, caller):
+    start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, MIB)
     Mapping(target, MIB).store(0, bytes(PAGE) + b"x" * (MIB - PAGE))
     lab.each("pause", *lab.servers())
     buffer = ctypes.create_string_buffer(MIB)
-    read = in_thread(libc.pread, source, ctypes.addressof(buffer), MIB, 0)
+    read = in_thread(read_into_memory, source, buffer, caller)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
-    in_thread(Mapping, target, PAGE).has_ended(7)
+    in_thread(Mapping, target, PAGE).has_ended(7 if caller == "visible" else 15)
     lab.each("resume", *lab.servers())
     expect(read.outcome() == MIB and buffer.raw == b"s" * MIB, f"the read gives {read.outcome()}")
 
 
-def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(lab):
-    lab.up()
+@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
+def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(lab, caller):
+    start_for(lab, caller)
     here, there = lab.paths("array")
     write_file(lab.path(1, "source"), b"s" * PAGE)
     write_file(there, bytes(4 * PAGE))
@@ -879,7 +916,7 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
     assert mapping.load(3 * PAGE, 3) == b"old"
     mapping.store(0, b"x")
     lab.each("pause", *lab.servers())
-    in_thread(os.pread, source, PAGE, 0)
+    in_thread(read_into_memory, source, ctypes.create_string_buffer(PAGE), caller)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
     write = in_thread(lambda: os.pwrite(second, bytes(3 * PAGE) + b"new", 0) and mapping.load(3 * PAGE, 3))
     write.has_ended(4)
@@ -887,17 +924,18 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
     expect(write.outcome() == b"new", f"after the write, a load gives {write.outcome()}")
 
 
-def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab):
-    lab.up()
+@pytest.mark.parametrize("caller", STALLED_CALLERS)
+def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab, caller):
+    start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * PAGE)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
     os.ftruncate(target, PAGE)
     array, buffer = Mapping(target, PAGE), ctypes.create_string_buffer(PAGE)
     array.store(0, bytes(PAGE))
     lab.each("pause", *lab.servers())
-    read = in_thread(lambda: checked(libc.pread(source, ctypes.addressof(buffer), PAGE, 0)))
+    read = in_thread(read_into_memory, source, buffer, caller)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the read waits")
-    in_thread(array.sync).has_ended(6)
+    in_thread(array.sync).has_ended(6 if caller == "visible" else 15)
     lab.each("resume", *lab.servers())
     expect(read.outcome() == PAGE, f"the read gives {read.outcome()}")
 
@@ -954,6 +992,34 @@ def test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_sec
     expect(array.load(0, MIB) == before, "the kernel has spared the pinned pages")
 
 
+@known_issue("read-into-a-mapping-loses-the-bytes")
+def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence(lab):
+    skip_before_linux_6_16()
+    lab.up(mounts=3)
+    size = MIB + PAGE
+    write_file(lab.path(1, "source"), b"s" * size)
+    write_file(lab.path(1, "tail"), bytes(PAGE))
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY | os.O_DIRECT), opened(lab.path(0, "array"))
+    os.ftruncate(target, MIB)
+    array, theirs = Mapping(target, size), os.open(lab.path(1, "array"), os.O_WRONLY)
+    # The read pins the array, and then waits for its last page, which only the third mount can supply.
+    tail, access = os.open(lab.path(2, "tail"), os.O_RDONLY), mmap.PROT_READ | mmap.PROT_WRITE
+    checked(
+        libc.mmap(ctypes.c_void_p(array.address + MIB), PAGE, access, mmap.MAP_PRIVATE | MAP_FIXED, tail, 0)
+    )
+    array.store(0, b"m" * MIB)
+    lab.signal(signal.SIGSTOP, "mount-2")
+    read = in_thread(read_into, source, array, 0, size, "asynchronous")
+    wait_until(
+        lambda: read_file(f"/proc/{read.pid}/syscall", 0, 100).startswith(b"%d " % AsyncIo.SUBMIT),
+        "the read waits",
+    )
+    read.settle()
+    os.pwrite(theirs, b"s", 0)
+    lab.signal(signal.SIGCONT, "mount-2")
+    expect_the_bytes_or_an_error(lab, array if read.outcome() == size else None)
+
+
 def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
@@ -991,8 +1057,9 @@ def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab):
             array.unmap()
 
 
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
-    lab.up()
+@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
+    start_for(lab, caller)
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -1006,7 +1073,12 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
     def fill():
         array = Mapping(target, len(data))
         for offset in range(0, len(data), step):
-            os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
+            # Python's own reads are repeated in the same way.
+            while isinstance(
+                count := attempt(read_into, source, array, offset, step, caller, seconds=90), InterruptedError
+            ):
+                pass
+            assert count == step
         array.sync()
 
     watcher, outcome = in_process(watch), in_process(fill).outcome(90)

@@ -6,6 +6,7 @@ import mmap
 import os
 import resource
 import signal
+import struct
 import threading
 from collections.abc import Callable
 
@@ -30,7 +31,7 @@ from harness import (
     write_file,
 )
 
-MAP_FIXED = 0x10
+MAP_FIXED, MAP_32BIT = 0x10, 0x40
 SEGMENTS = 1024
 Write = Callable[[int, bytes, int], int]
 Read = Callable[[int, int, int], bytes]
@@ -118,9 +119,9 @@ def address_of(buffer: mmap.mmap, offset: int) -> ctypes.c_void_p:
     return ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)) + offset)
 
 
-def buffer_with_late_tail(lab: Lab, length: int) -> mmap.mmap:
+def buffer_with_late_tail(lab: Lab, length: int, flags: int = 0) -> mmap.mmap:
     """Holds "n". Its last MiB cannot be touched until mount 2, which this stops, gets SIGCONT."""
-    buffer = mmap.mmap(-1, length)
+    buffer = mmap.mmap(-1, length, mmap.MAP_SHARED | flags)
     buffer[:] = b"n" * length
     write_file(lab.path(1, "tail"), b"n" * MIB)
     tail, access = os.open(lab.path(2, "tail"), os.O_RDONLY), mmap.PROT_READ | mmap.PROT_WRITE
@@ -178,6 +179,30 @@ def test_a_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab: Lab, l
     expect_whole_chunks(read_file(there), length, 0)
     lab.signal(signal.SIGCONT, "mount-2")
     expect(writing.result() == length and read_file(there) == b"n" * length, "the write is incomplete")
+
+
+@known_issue("unseen-calls-are-split")
+def test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab: Lab) -> None:
+    def write(descriptor: int, address: int, length: int) -> int:
+        code = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE, mmap.PROT_WRITE | mmap.PROT_EXEC)
+        # `mov` to eax, ebx, ecx and edx, which are the number and the arguments of `write`.
+        registers = {0: 4, 3: descriptor, 1: address, 2: length}
+        moves = b"".join(struct.pack("<BI", 0xB8 + number, value) for number, value in registers.items())
+        push_rbx, int_0x80, pop_and_return = b"\x53", b"\xcd\x80", b"\x5b\xc3"
+        code.write(push_rbx + moves + int_0x80 + pop_and_return)
+        return ctypes.CFUNCTYPE(ctypes.c_int)(address_of(code, 0).value)()
+
+    if os.uname().machine != "x86_64" or in_process(write, os.memfd_create("probe"), 0, 0).outcome() != 0:
+        pytest.skip("the kernel takes no 32-bit calls")
+    up(lab, length := 3 * MIB, mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, b"o" * length)
+    writer, buffer = os.open(here, os.O_WRONLY), buffer_with_late_tail(lab, length, MAP_32BIT)
+    in_thread(write, writer, address_of(buffer, 0).value, length)
+    eventually(lambda: read_file(there, 0, 1) == b"n")
+    found = read_file(there)
+    lab.signal(signal.SIGCONT, "mount-2")
+    expect_whole_chunks(found, length, 0)
 
 
 @pytest.mark.parametrize("event", ["nothing", "crash"])
