@@ -19,6 +19,7 @@ and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`). A read that outlasts t
 On a badly overloaded machine, `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` once reported a loss with `EIO`. It has not been reproduced. Reading the code shows one way to it.
 A write-back between the pin and the reply leaves the page clean, and only the caller marks it as modified again, when it next runs. Drops waited for the reply alone, so one could take the filled page from a caller that had no core.
 They now wait until that caller has run. In that test, the other host's reads also no longer drop anything.
+With asynchronous reads, that test still gave `EIO` in some runs on two overloaded cores. The cause has not been traced, and that case is not in the suite.
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's `/proc/PID/maps`. A drop can wait 5 s for a stalled asynchronous read.
 

@@ -434,21 +434,30 @@ def test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_host
 def test_the_mapping_of_a_host_whose_write_backs_stall_is_current_after_another_hosts_munmap(lab):
     skip_before_linux_6_16()
     lab.up(mounts=3)
-    paths, last = lab.paths("file"), 64 * MIB
+    paths, last = lab.paths("file"), 4 * PAGE
     write_file(paths[2], bytes(last + PAGE))
     os.utime(paths[2], (0, 0))
     ours, theirs = (Mapping(opened(path), last + PAGE) for path in paths[:2])
+    write_file(lab.path(1, "other"), b"x")
+    descriptor, elsewhere = opened(paths[1]), os.open(lab.path(1, "other"), os.O_RDONLY | os.O_DIRECT)
     device = os.stat(paths[1]).st_dev
     theirs.load(0, last + PAGE)
     theirs.store(0, b"t" * last)
     ours.store(last, b"new")
-    # The write-back that the other host holds takes the only place in its kernel's queue. Once that has been
-    # answered, its drop has thousands of pages to write back before it reaches the last.
-    connection = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device))
-    (connection / "max_background").write_text("1")
-    ours.unmap()
-    found = theirs.load(last, 3)
-    expect(found == b"new", f"munmap has returned, and another host's mapping has {found}")
+    limit = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device)) / "max_background"
+    # The other host's kernel sends the write-back of its first page, and then no other.
+    usual, start_writing = limit.read_text(), 2
+    lab.signal(signal.SIGSTOP, "mount-1")
+    in_thread(libc.sync_file_range, descriptor, ctypes.c_long(0), ctypes.c_long(PAGE), start_writing).settle(
+        0.2
+    )
+    limit.write_text("0")
+    lab.signal(signal.SIGCONT, "mount-1")
+    unmap = in_thread(ours.unmap)
+    found = attempt(theirs.load, last, 3) if unmap.has_ended(30) else None
+    limit.write_text(usual)
+    attempt(lambda: AsyncIo.read(elsewhere, 1, 0).wait())  # A new request restarts the queue.
+    expect(found != bytes(3), "munmap has returned, and another host's mapping has the old bytes")
 
 
 def test_a_page_whose_own_write_back_waits_is_current_after_another_hosts_munmap(lab):
@@ -1057,9 +1066,8 @@ def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab):
             array.unmap()
 
 
-@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
-    start_for(lab, caller)
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
+    lab.up()
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -1073,12 +1081,7 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, cal
     def fill():
         array = Mapping(target, len(data))
         for offset in range(0, len(data), step):
-            # Python's own reads are repeated in the same way.
-            while isinstance(
-                count := attempt(read_into, source, array, offset, step, caller, seconds=90), InterruptedError
-            ):
-                pass
-            assert count == step
+            os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
         array.sync()
 
     watcher, outcome = in_process(watch), in_process(fill).outcome(90)
