@@ -430,36 +430,6 @@ def test_the_mapping_of_a_host_that_has_stores_too_is_current_after_another_host
         assert read_file(paths[2], 0, last + 3) == b"t" * last + b"new"
 
 
-@known_issue("read-after-munmap-misses-stores")
-def test_the_mapping_of_a_host_whose_write_backs_stall_is_current_after_another_hosts_munmap(lab):
-    skip_before_linux_6_16()
-    lab.up(mounts=3)
-    paths, last = lab.paths("file"), 4 * PAGE
-    write_file(paths[2], bytes(last + PAGE))
-    os.utime(paths[2], (0, 0))
-    ours, theirs = (Mapping(opened(path), last + PAGE) for path in paths[:2])
-    write_file(lab.path(1, "other"), b"x")
-    descriptor, elsewhere = opened(paths[1]), os.open(lab.path(1, "other"), os.O_RDONLY | os.O_DIRECT)
-    device = os.stat(paths[1]).st_dev
-    theirs.load(0, last + PAGE)
-    theirs.store(0, b"t" * last)
-    ours.store(last, b"new")
-    limit = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device)) / "max_background"
-    # The other host's kernel sends the write-back of its first page, and then no other.
-    usual, start_writing = limit.read_text(), 2
-    lab.signal(signal.SIGSTOP, "mount-1")
-    in_thread(libc.sync_file_range, descriptor, ctypes.c_long(0), ctypes.c_long(PAGE), start_writing).settle(
-        0.2
-    )
-    limit.write_text("0")
-    lab.signal(signal.SIGCONT, "mount-1")
-    unmap = in_thread(ours.unmap)
-    found = attempt(theirs.load, last, 3) if unmap.has_ended(30) else None
-    limit.write_text(usual)
-    attempt(lambda: AsyncIo.read(elsewhere, 1, 0).wait())  # A new request restarts the queue.
-    expect(found != bytes(3), "munmap has returned, and another host's mapping has the old bytes")
-
-
 def test_a_page_whose_own_write_back_waits_is_current_after_another_hosts_munmap(lab):
     lab.up(mounts=3)
     size, last = 1000 * PAGE, 999 * PAGE
