@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use catena_client::{Attributes, LeaseKeeper};
 use rustix::io::{Errno, Result};
 
-use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause, pause_for};
 use crate::adapter::attributes::attr_reply;
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::AnsweredCall;
@@ -158,6 +158,18 @@ impl Sizes {
             pause()?;
         }
         Ok(true)
+    }
+
+    /// One round of a long wait for an update. Watching takes a settle's thread and much polling, and hundreds of calls may be
+    /// waiting. So one of them watches, and the others sleep.
+    pub(super) fn await_slow_update(self: &Arc<Self>, node: u64, request: u64) -> Result<bool> {
+        const ROUND: Duration = Duration::from_millis(20);
+        if !self.watched.lock().insert(node) {
+            return pause_for(ROUND).and_then(|()| self.await_update(node, request, Duration::ZERO));
+        }
+        let outcome = self.await_update(node, request, ROUND);
+        self.watched.lock().remove(&node);
+        outcome
     }
 
     /// Call once a file is open, and before it is followed. See [`KernelFile::must_precede_open`].

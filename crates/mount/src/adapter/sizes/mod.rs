@@ -56,6 +56,8 @@ pub struct Sizes {
     forgetting: Mutex<HashSet<u64>>,
     /// Each call that waits long for an update has a copy.
     held_up: Arc<()>,
+    /// The nodes whose [slow update](Self::await_slow_update) some call is watching.
+    watched: Mutex<HashSet<u64>>,
     /// Stands for the request of the next settle. It is odd, and the kernel's numbers are even.
     next_settle: AtomicU64,
 }
@@ -63,7 +65,8 @@ pub struct Sizes {
 impl Sizes {
     /// Follows the sizes of open files, until the result is dropped.
     pub fn start(client: Client, files: Arc<Files>, device: Arc<Device>) -> std::io::Result<Arc<Self>> {
-        let (settles, queue, changing, is_quiescing, adjusting, forgetting, held_up) = Default::default();
+        let (settles, queue, changing, is_quiescing, adjusting, forgetting, held_up, watched) =
+            Default::default();
         let (next_settle, threads) = (AtomicU64::new(1), ThreadPool::new("sizes", MAX_THREADS));
         let sizes = Arc::new(Self {
             client,
@@ -77,6 +80,7 @@ impl Sizes {
             adjusting,
             forgetting,
             held_up,
+            watched,
             next_settle,
         });
         sizes.start_following().map(|()| sizes)
@@ -183,7 +187,11 @@ type Fetch<'fetch> = &'fetch dyn Fn() -> catena_client::Result<u64>;
 
 /// One round of a wait that ends if the caller is killed.
 fn pause() -> Result<()> {
-    std::thread::sleep(POLL_INTERVAL);
+    pause_for(POLL_INTERVAL)
+}
+
+fn pause_for(interval: Duration) -> Result<()> {
+    std::thread::sleep(interval);
     if Interrupt::current().is_raised() { Err(Errno::INTR) } else { Ok(()) }
 }
 

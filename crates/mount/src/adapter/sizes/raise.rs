@@ -23,7 +23,7 @@ const MAX_WAIT_FOR_LOCK: Duration = Duration::from_millis(250);
 /// About ten seconds. The kernel has a new node only once the caller of its `CREATE` has had a core.
 const MAX_POLLS_FOR_NODE: u32 = 40_000;
 /// About a second, after which a call counts as held up.
-const QUICK_POLLS_FOR_UPDATE: u32 = 100;
+const QUICK_POLLS_FOR_UPDATE: u32 = 50;
 /// A user can keep her truncate from a core for as long as she likes, and each call that waits for it takes a thread.
 const MAX_HELD_UP: usize = 256;
 
@@ -54,14 +54,16 @@ impl Sizes {
                 Ok(Step::Done) => return Ok(()),
                 Ok(Step::FetchAgain) => fetched = self.fetch(node, fetch)?,
                 Err(Errno::NOENT) if polls_for_node.next().is_none() => return Err(Errno::IO),
-                Ok(Step::AwaitUpdate { .. }) if polls_for_update.next().is_none() => {
-                    if held_up.is_none()
-                        && !is_urgent
-                        && Arc::strong_count(held_up.insert(self.held_up.clone())) > MAX_HELD_UP
-                    {
-                        return Err(Errno::IO);
+                Ok(Step::AwaitUpdate { request }) => {
+                    while !self.await_slow_update(node, request)? {
+                        if polls_for_update.next().is_none()
+                            && held_up.is_none()
+                            && !is_urgent
+                            && Arc::strong_count(held_up.insert(self.held_up.clone())) > MAX_HELD_UP
+                        {
+                            return Err(Errno::IO);
+                        }
                     }
-                    std::thread::sleep(2 * BRIEF_WAIT);
                 }
                 Ok(_) | Err(Errno::NOENT) => pause()?,
                 Err(errno) => return Err(errno),
