@@ -277,6 +277,11 @@ def test_split_appends_are_stored_once_across_upgrades(lab: Lab) -> None:
 
 
 def test_a_program_can_start_another_while_its_asynchronous_read_may_be_a_part(lab: Lab) -> None:
+    def is_blocked_between_programs() -> bool:
+        """It has no code then. On some kernels a read of its `wchan` would wait too."""
+        status = " ".join(read_file(f"/proc/{child.pid}/status").decode().split())
+        return "State: D" in status and "VmExe: 0 kB VmLib: 0 kB" in status
+
     up(lab, length := 64 * KIB)
     write_file(lab.path(0, "file"), bytes(MIB))
     # Closing the file would wait for the mount.
@@ -284,7 +289,8 @@ def test_a_program_can_start_another_while_its_asynchronous_read_may_be_a_part(l
     lab.signal(signal.SIGSTOP, "mount-0")
     started = lab.scratch / "started"
     child = in_process(lambda: (AsyncIo.read(reader, length, 0), os.execvp("touch", ["touch", started])))
-    wait_until(lambda: b"exit_aio" in read_file(f"/proc/{child.pid}/wchan"), "execve waits for the read")
+    wait_until(is_blocked_between_programs, "execve waits for the read")
+    assert not eventually(started.exists, 0.5) and is_blocked_between_programs()
     lab.signal(signal.SIGCONT, "mount-0")
     expect(eventually(started.exists, 30), "the mount and its caller wait for each other")
 

@@ -1,8 +1,9 @@
 //! Inspects the thread behind a request through `/proc`.
 //!
-//! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, while it waits for its
-//! asynchronous writes. And any caller can make its `maps`, `mem` and `fdinfo` wait for ever. So these files are read
-//! through [`Inspections`](super::Inspections), but for the `syscall` of a thread that waits for the request.
+//! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, and on some kernels its
+//! `wchan`, while it waits for its asynchronous requests. And any caller can make its `maps`, `mem` and `fdinfo` wait for
+//! ever. So these files are read through [`Inspections`](super::Inspections), but for the `syscall` of a thread that waits
+//! for the request.
 
 use std::cell::OnceCell;
 use std::fs::File;
@@ -36,6 +37,14 @@ pub fn is_dying(thread: u32) -> bool {
         status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
     let mut masks = masks.filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok());
     masks.any(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
+}
+
+/// Whether the thread is in `execve`, and has left its old program. Only then does it have memory, but none that is
+/// executable. No thread can make this wait.
+pub fn is_between_programs(thread: u32) -> bool {
+    let status = read_whole(thread, "status").unwrap_or_default();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    ["VmExe:", "VmLib:"].map(field) == [Some("0 kB"); 2]
 }
 
 /// What a caller may do to an inode, apart from what its user ID allows.
@@ -151,6 +160,7 @@ impl AnsweredCall {
         let thread = self.thread;
         match ThreadState::of(&directory(thread)) {
             ThreadState::Asleep => true,
+            _ if is_between_programs(thread) => true,
             ThreadState::Runnable => {
                 let ticks = stat_field(thread, USER_TIME);
                 ticks.zip(*self.user_ticks.get_or_init(|| ticks)).is_some_and(|(now, first)| now > first + 1)

@@ -17,14 +17,11 @@ use super::{MAX_WAIT_FOR_CALLER, Part, PartLimits, SplitCalls};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::{CallerMemory, CallerWrite, Source};
 use crate::fuse::segments::Segments;
-use crate::fuse::{Inspections, ThreadState, is_linux_at_least};
+use crate::fuse::{Inspections, ThreadState, is_linux_at_least, with_deadline};
 
 /// Enough of a write's bytes to confirm which call it belongs to.
 pub const SAMPLE_BYTES: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// Older kernels may not show the function in which a thread sleeps.
-static SHOWS_FUNCTIONS: LazyLock<bool> = LazyLock::new(|| is_linux_at_least((5, 16)));
 
 /// Tells a call from the same thread's other calls.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +127,7 @@ impl SplitCalls {
         };
         if is_synchronous(part) {
             look()
-        } else if part.is_write() || !*SHOWS_FUNCTIONS {
+        } else if part.is_write() {
             None
         } else {
             self.glances.run(part.header, look)?
@@ -168,9 +165,10 @@ fn is_runnable(thread: u32) -> bool {
     ThreadState::of(format!("/proc/{thread}").as_ref()) == ThreadState::Runnable
 }
 
-/// Judges by the files that no caller can make wait.
+/// For a thread that could not be inspected. It may enter `execve` during this look, and so make the last step wait.
 fn may_be_waiting(thread: u32) -> bool {
-    is_runnable(thread) || caller::may_await_answer(thread)
+    !caller::is_between_programs(thread)
+        && (is_runnable(thread) || with_deadline(move || caller::may_await_answer(thread)) != Some(false))
 }
 
 /// Such a request's caller cannot be in `execve`, so its system call can be read without an inspection's thread. Older

@@ -10,8 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use crate::fuse::Device;
 use crate::fuse::abi::InHeader;
+use crate::fuse::{Device, caller};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,9 +47,7 @@ fn watch(glances: &Weak<Glances>) {
     while let Some(glances) = glances.upgrade() {
         let callers = glances.callers.lock().clone();
         for (request, thread) in callers {
-            if std::fs::read_to_string(format!("/proc/{thread}/wchan"))
-                .is_ok_and(|it| it.contains("exit_aio"))
-            {
+            if caller::is_between_programs(thread) {
                 glances.device.reply(request, Err(Errno::INTR));
             }
         }
