@@ -5,6 +5,7 @@ import ctypes
 import errno
 import fcntl
 import itertools
+import mmap
 import os
 import signal
 import threading
@@ -30,7 +31,7 @@ from harness import (
     summary,
     write_file,
 )
-from harness.starving import inode_lock_held
+from harness.starving import inode_lock_held, starved_after
 
 OLD_SIZE, NEW_SIZE = PAGE + 904, 5 * PAGE
 GROWTH: dict[str, Callable[[int], object]] = {
@@ -198,6 +199,44 @@ def test_sendfile_gives_no_zeros_and_no_error_beside_truncates_and_writes(lab: L
             os.ftruncate(theirs, size)
             found = sent(ours, 0, 8 * PAGE)
             expect(found == b"a" * size, f"of {size} bytes, sendfile gives {summary(found)}")
+
+
+def shortened_elsewhere(lab: Lab, name: str) -> tuple[int, Mapping]:
+    """A file of ten bytes, for which the kernel of mount 0 remembers 3,000."""
+    write_file(lab.path(0, name), b"a" * 3000)
+    descriptor = os.open(lab.path(0, name), os.O_RDWR)
+    mapping = Mapping(descriptor, PAGE, writable=False)
+    os.truncate(lab.path(1, name), 10)
+    return descriptor, mapping
+
+
+def test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod(lab: Lab) -> None:
+    lab.up(mounts=3)
+    descriptor, mapping = shortened_elsewhere(lab, "file")
+    with starved_after(lab, lambda: os.fchmod(descriptor, 0o644)), inode_lock_held(lab, descriptor):
+        fault = in_process(mapping.load, 0, 10)
+        fault.has_ended(2)
+        copy = in_thread(sent, descriptor, 0, PAGE)
+        copy.has_ended(0.5)
+    expect(copy.result() == b"a" * 10, f"of ten bytes, sendfile gives {summary(copy.result())}")
+    assert fault.result() == b"a" * 10
+
+
+@known_issue("sendfile-gives-zeros-beside-a-fault-and-a-punch")
+def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab) -> None:
+    punch_hole_and_keep_size = 3
+    lab.up()
+    for turn in range(20):
+        descriptor, mapping = shortened_elsewhere(lab, f"file-{turn}")
+        # Without read-ahead the fault keeps the page locked, and the others wait for it.
+        checked(libc.madvise(mapping.address, PAGE, mmap.MADV_RANDOM))
+        lab.signal(signal.SIGSTOP, "mount-0")
+        fault = in_thread(mapping.try_load, 0, 10).settle(0.05)
+        copy = in_thread(sent, descriptor, 0, PAGE).settle(0.05)
+        punch = in_thread(libc.fallocate, descriptor, punch_hole_and_keep_size, 20, 1).settle(0.05)
+        lab.signal(signal.SIGCONT, "mount-0")
+        assert (fault.result(), punch.result()) == (b"a" * 10, 0)
+        expect(copy.result() == b"a" * 10, f"of ten bytes, sendfile gives {summary(copy.result())}")
 
 
 @pytest.mark.parametrize("call", ["sendfile", "splice", "write"])

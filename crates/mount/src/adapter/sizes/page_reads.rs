@@ -13,9 +13,10 @@ use std::time::Duration;
 use rustix::io::{Errno, Result};
 
 use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::lease_waits::may_be_one_folio;
-use crate::kernel::sizes::{RememberedSize, Step, Update};
+use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
@@ -26,11 +27,13 @@ pub struct PageFit<'sizes> {
     node: u64,
     bytes: Range<u64>,
     blocked_attempts: u32,
+    /// The last update that was in the way: its request, and its caller.
+    watched: Option<(u64, AnsweredCall)>,
 }
 
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
-        Self { sizes, node, bytes, blocked_attempts: 0 }
+        Self { sizes, node, bytes, blocked_attempts: 0, watched: None }
     }
 
     /// Call under the lease, before reading from a file of `size` bytes. Returns false if the read must start again.
@@ -59,23 +62,45 @@ impl<'sizes> PageFit<'sizes> {
 
     /// Call under the lease, once `length` bytes have been read. Returns false if the read must start again.
     pub fn end(&mut self, length: u64, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
-        let (Self { sizes, node, .. }, end) = (&*self, self.bytes.start + length);
+        let Self { sizes, node, .. } = *self;
+        let end = self.bytes.start + length;
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
-        if end == self.bytes.end || !sizes.look(*node, may_be_longer) || remembered_size(*node)? <= end {
+        if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
             return Ok(true);
         }
         if self.blocked_attempts > 0 {
             // An earlier update may have finished unnoticed.
-            if let Update::Answered { request, .. } = sizes.look(*node, RememberedSize::update) {
-                sizes.await_update(*node, request, POLL_INTERVAL)?;
+            if let Update::Answered { request, caller } = sizes.look(node, RememberedSize::update)
+                && !sizes.await_update(node, request, POLL_INTERVAL)?
+                && let Caller::Thread(thread) = caller
+                && self.needs_only_a_core(request, thread)
+            {
+                return pause().map(|()| false);
             }
-            sizes.lower_without_lock(*node);
+            sizes.lower_without_lock(node);
         }
         self.try_again(|| length > 0 && may_be_fault())
     }
 
+    /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
+    fn needs_only_a_core(&mut self, request: u64, thread: u32) -> bool {
+        let Self { sizes, node, .. } = *self;
+        if sizes.look(node, RememberedSize::is_held) || !is_runnable(thread) {
+            return false;
+        }
+        // It takes many attempts to see that a thread runs its own code again.
+        self.watched.take_if(|(watched, _)| *watched != request);
+        let (_, call) = self.watched.get_or_insert_with(|| (request, AnsweredCall::of(thread)));
+        let has_returned = call.has_returned();
+        if has_returned {
+            sizes.change(node, |it| it.finish(request));
+        }
+        !has_returned
+    }
+
     /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
-    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it.
+    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it. Until then
+    /// `sendfile` can give out its zeros: see `journal/bugs/sendfile-gives-zeros-beside-a-fault-and-a-punch.md`.
     fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
