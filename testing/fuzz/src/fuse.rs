@@ -1,5 +1,6 @@
 //! Requests that no kernel would send, into the adapter of a real client.
 
+use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
 
 use catena_client::{Creator, OpenOptions, ROOT};
@@ -28,6 +29,10 @@ const SHAPES: [(u32, &str); 39] = [
     (31, "HLLLwwww"), (32, "HLLLwwww"), (33, "HLLLwwww"), (35, "wwwwn"), (39, "H"), (42, "wwNLNL"), (43, "HLLww"),
     (45, "Nwwnn"), (47, "HLNHLLL"), (21, "p"), (39, "i"), (50, "L"),
 ];
+
+/// A caller for the adapter to inspect. It sleeps in a `read` until this process ends.
+static PROGRAM: LazyLock<Child> =
+    LazyLock::new(|| Command::new("cat").stdin(Stdio::piped()).spawn().unwrap());
 
 #[derive(Deserialize)]
 struct Node(u64);
@@ -69,8 +74,7 @@ fn header(opcode: u32, node: u64, user: u32) -> Vec<u8> {
 }
 
 fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
-    let (shape, Node(node), user, is_visible, edit): (u8, _, _, bool, Option<Option<Edit>>) =
-        source.next()?;
+    let (shape, Node(node), user, is_own, edit): (u8, _, _, bool, Option<Option<Edit>>) = source.next()?;
     let ((opcode, shape), mut size) = (SHAPES[usize::from(shape) % SHAPES.len()], 0);
     let mut request = header(opcode, node, user);
     for letter in shape.chars() {
@@ -93,10 +97,9 @@ fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
             _ => request.resize(request.len() + size.min(MAX_DATA_BYTES) as usize, 7),
         }
     }
-    // The adapter inspects this thread through `/proc`. Otherwise the caller is hidden.
-    if is_visible {
-        request[THREAD_AT..][..4].copy_from_slice(&std::process::id().to_ne_bytes());
-    }
+    // Thread 0 is refused at once, so only an edit gives it.
+    let thread = if is_own { std::process::id() } else { PROGRAM.id() };
+    request[THREAD_AT..][..4].copy_from_slice(&thread.to_ne_bytes());
     edit.flatten().inspect(|edit| edit.apply(&mut request));
     // A call to a volume that has no server rightly waits for one, and tests nothing meanwhile.
     request.get_mut(NODE_AT..NODE_AT + 8)?.copy_from_slice(&(node & FIRST_VOLUME).to_ne_bytes());
