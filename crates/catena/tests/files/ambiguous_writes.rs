@@ -1,4 +1,4 @@
-//! Writes that may be appends at a stale size. Each may replace only the zeros of a gap, whatever happens while it waits.
+//! Writes that may be appends at a stale size. Each is made only if the file has the expected size, whatever happens while it waits.
 
 use std::sync::Barrier;
 use std::thread::{scope, sleep};
@@ -15,16 +15,19 @@ fn cluster() -> Cluster {
 
 /// Returns the error number, if the write was refused.
 pub fn write_ambiguously(file: &File, offset: u64, bytes: &[u8]) -> Option<i32> {
+    write_at_size(file, offset, offset, bytes)
+}
+
+fn write_at_size(file: &File, size: u64, offset: u64, bytes: &[u8]) -> Option<i32> {
     let kernel_offset =
-        KernelOffset { offset, expected_size: Some(offset), write_kind: &|| WriteKind::Repeated };
+        KernelOffset { offset, expected_size: Some(size), write_kind: &|| WriteKind::Unknown };
     errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
 }
 
 #[test]
-fn of_two_hosts_that_find_the_same_zeros_only_one_replaces_them() {
+fn of_two_hosts_that_find_the_same_end_only_one_writes_there() {
     let cluster = cluster();
     let files = cluster.clients::<2>().map(|client| File::open(&client, "file"));
-    files[0].write(99, &[0]);
     let start = &Barrier::new(2);
     for offset in 0..20 {
         let outcomes = scope(|scope| {
@@ -50,7 +53,7 @@ fn zeros_that_another_host_wrote_are_not_replaced() {
     assert_eq!(one.read(0, 100), record);
 
     other.write(100, &[0; 10]);
-    assert_eq!(write_ambiguously(&one, 14, b"into the gap"), None);
+    assert_eq!(write_ambiguously(&one, 14, b"into the gap"), Some(libc::EAGAIN));
     assert_eq!(write_ambiguously(&one, 98, b"out of it"), Some(libc::EAGAIN));
 }
 
@@ -71,7 +74,7 @@ fn one_that_waits_to_cross_the_end_does_not_overwrite_an_append_made_meanwhile()
         // The commit waits for meta, and the crossing write waits for the commit.
         scope.spawn(|| file.sync());
         sleep(Duration::from_millis(300));
-        let crossing = scope.spawn(|| write_ambiguously(&file, 8, b"12345678"));
+        let crossing = scope.spawn(|| write_at_size(&file, 11, 8, b"12345678"));
         sleep(Duration::from_millis(200));
         let append = scope.spawn(|| file.client.append(file.handle, b"record").unwrap());
         sleep(Duration::from_millis(100));

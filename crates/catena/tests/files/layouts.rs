@@ -1,18 +1,21 @@
 //! Layouts stay small, however large or scattered their files. `--nocapture` shows the figures.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_lab::{Kind, Options};
 use catena_types::{ClientId, InodeId, Layout};
-use catena_wire::meta::{Call, Join, Meta, Operation, Reply, Request, Want};
+use catena_wire::meta::{Call, InodeInfo, Join, Meta, Operation, Reply, Request, Want};
 use catena_wire::{Caller, Role};
 
 use crate::cluster::*;
 
-/// The layout that a reader is sent, and its size on the way.
-fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
+/// What meta sends to a new reader.
+pub fn info_of(cluster: &Cluster, inode: InodeId) -> InodeInfo {
+    static NEXT_CLIENT: AtomicU64 = AtomicU64::new(1);
+    let client = ClientId(NEXT_CLIENT.fetch_add(1, Relaxed));
     let meta = cluster.plan().address(cluster.leader(Kind::Meta).unwrap());
-    let (caller, client) = (Caller::<Meta>::new(&cluster.endpoint(Role::Client).unwrap(), meta), ClientId(1));
+    let caller = Caller::<Meta>::new(&cluster.endpoint(Role::Client).unwrap(), meta);
     let ask = |request| caller.call_blocking(&request, Duration::from_secs(60)).unwrap().unwrap();
     let join = Join {
         client,
@@ -25,17 +28,23 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
     };
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
     let operation = Operation::Acquire { inode, want: Want::Read, unsynced: Default::default() };
-    let call = Call {
+    let call = |sequence, operation| Call {
         client,
         join_serial: joined.join_serial,
-        sequence: 1,
+        sequence,
         oldest_in_flight: 0,
         releases: vec![],
         operation,
         withdraw: false,
     };
-    let Reply::InodeInfo(node) = ask(Request::Call(call)) else { panic!("no node") };
-    let (_, layout) = node.grant.unwrap();
+    let Reply::InodeInfo(node) = ask(Request::Call(call(1, operation))) else { panic!("no node") };
+    ask(Request::Call(call(2, Operation::Leave)));
+    *node
+}
+
+/// The layout that a reader is sent, and its size on the way.
+fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
+    let (_, layout) = info_of(cluster, inode).grant.unwrap();
     let bytes = postcard::to_stdvec(&layout).unwrap().len();
     println!("{} chunks in {} runs take {bytes} bytes", layout.chunk_count(), layout.runs().len());
     (layout, bytes)

@@ -2,9 +2,9 @@
 
 use std::thread::scope;
 
-use catena_client::{KernelOffset, WriteKind, WriteOptions};
 use catena_lab::{Kind, Options};
 
+use crate::ambiguous_writes::write_ambiguously;
 use crate::cluster::*;
 use crate::leases::Chains;
 
@@ -94,18 +94,12 @@ fn slices_go_around_a_hung_drive_and_the_losing_copies_are_collected() {
 fn a_write_that_may_be_an_append_replaces_nothing_that_is_buffered() {
     let cluster = Cluster::up();
     let [one, other] = share(&cluster, "file");
-    let write = |file: &File, offset: usize, bytes: &[u8]| {
-        let kernel_offset = KernelOffset {
-            offset: offset as u64,
-            expected_size: Some(offset as u64),
-            write_kind: &|| WriteKind::Repeated,
-        };
-        errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
-    };
+    let write = |file: &File, offset: usize, bytes: &[u8]| write_ambiguously(file, offset as u64, bytes);
     let (first, second) = (pattern(1, 3 * MIB), pattern(2, 3 * MIB));
     for (start, rival) in [(2 * CHUNK, &one), (4 * CHUNK, &other)] {
         [&one, &other].into_iter().cycle().take(6).for_each(|file| file.write(0, &[1]));
-        assert_eq!(write(&one, start, &first), None);
+        one.write(start - 1, &[1]);
+        one.write(start, &first);
         assert_eq!(write(rival, start, &second), Some(libc::EAGAIN));
         assert_eq!(write(rival, start + first.len(), &second), None);
         assert_same(&one.read(start, 2 * CHUNK), &[&first[..], &second].concat());

@@ -9,8 +9,8 @@ use catena_store::{Batch, Location, Store};
 use catena_types::FormatLevel;
 use catena_wire::{Role, runtime};
 
-use crate::ambiguous_writes::write_ambiguously;
 use crate::cluster::{Cluster, File, eventually};
+use crate::layouts::info_of;
 
 const MANAGER: Node = Kind::Manager.node(0);
 const META: Node = Kind::Meta.node(0);
@@ -26,8 +26,8 @@ fn put_record(root: &Path, key: &str, record: &Record) {
     });
 }
 
-/// Leaves a gap in a new file and restarts meta. Returns the error of an ambiguous write into that gap.
-fn fill_gap_after_restart(cluster: &Cluster, name: &str) -> Option<i32> {
+/// Leaves a gap in a new file and restarts meta. Returns where meta then says that the gap ends.
+fn gap_end_after_restart(cluster: &Cluster, name: &str) -> u64 {
     let [one, other] = cluster.clients();
     let file = File::open(&one, name);
     file.write(5000, b"after the gap");
@@ -35,10 +35,10 @@ fn fill_gap_after_restart(cluster: &Cluster, name: &str) -> Option<i32> {
     one.shutdown().unwrap();
     cluster.restart(META).unwrap();
     let file = File::open(&other, name);
-    let error = write_ambiguously(&file, 100, b"in the gap");
+    let inode = file.inode;
     file.close();
     other.shutdown().unwrap();
-    error
+    info_of(cluster, inode).attributes.gaps_end
 }
 
 fn finalise(cluster: &Cluster) -> Result<(), String> {
@@ -56,7 +56,7 @@ fn a_new_format_stays_off_until_the_upgrade_is_finalised_and_an_unknown_level_is
         Ok(())
     });
     let cluster = Cluster(lab.unwrap());
-    assert_eq!(fill_gap_after_restart(&cluster, "before"), Some(libc::EAGAIN));
+    assert_eq!(gap_end_after_restart(&cluster, "before"), 0);
     assert!(cluster.printed("status", &[]).contains("level 1; UPGRADE UNFINISHED"));
 
     cluster.kill(STORAGE).unwrap();
@@ -64,7 +64,7 @@ fn a_new_format_stays_off_until_the_upgrade_is_finalised_and_an_unknown_level_is
     assert!(finalise(&cluster).unwrap_err().contains("storage-0 is down"));
     cluster.upgrade(STORAGE, env!("CARGO_BIN_EXE_catena").as_ref()).unwrap();
     finalise(&cluster).unwrap();
-    assert_eq!(fill_gap_after_restart(&cluster, "after"), None);
+    assert_eq!(gap_end_after_restart(&cluster, "after"), 5000);
     assert!(!cluster.printed("status", &[]).contains("UNFINISHED"));
 
     let unknown = FormatLevel(FormatLevel::NEWEST.0 + 1);

@@ -110,12 +110,6 @@ enum Cached {
 }
 
 impl Core {
-    /// Reads from the chains, whatever the cache holds.
-    pub fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
-        let range = offset..offset.saturating_add(into.len() as u64);
-        self.under_lease(file, &range, |_| (), |state| self.read_to_end(file, state, offset, into))
-    }
-
     /// Repeats `attempt` until an attempt has begun and ended under the same lease. `attempt` returns `None` if it saw
     /// the lease end. `before_asking` is called before each attempt that may ask meta.
     fn under_lease<T>(

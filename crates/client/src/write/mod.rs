@@ -77,20 +77,12 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     FromKernel(KernelOffset<'caller>),
-    /// At `offset`, but only if that is in a gap or past the end. `checked` has the lease generation and the file's
-    /// size at which an owner last verified this.
-    IfUnwritten {
-        offset: u64,
-        checked: Option<(u64, u64)>,
-    },
 }
 
 impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
-            Self::At(offset)
-            | Self::FromKernel(KernelOffset { offset, .. })
-            | Self::IfUnwritten { offset, .. } => Some(offset),
+            Self::At(offset) | Self::FromKernel(KernelOffset { offset, .. }) => Some(offset),
             Self::End | Self::AnyEnd => None,
         }
     }
@@ -118,9 +110,6 @@ pub enum WriteKind {
     /// Either of the two. The write goes to its offset if the file has the expected size, and otherwise fails with
     /// `EAGAIN`.
     Unknown,
-    /// An ordinary write that has been refused once, unless a part of a long append has the same offset and bytes. It
-    /// goes to its offset if it replaces nothing there but the zeros of a gap, and otherwise fails with `EAGAIN`.
-    Repeated,
 }
 
 /// Optional ways to make a buffered write return sooner.
@@ -343,20 +332,7 @@ impl Core {
                             self.check_size(state, write, kernel_offset)?;
                             position
                         }
-                        WriteKind::Repeated => {
-                            Position::IfUnwritten { offset: kernel_offset.offset, checked: None }
-                        }
                     };
-                    None
-                }
-                Position::IfUnwritten { offset, .. } if write.may_stay_shared(state, offset) => {
-                    self.attempt_as_sharer(state, write)?
-                }
-                Position::IfUnwritten { offset, checked }
-                    if checked != Some((state.lease_generation, state.attributes.size))
-                        || state.owner.is_none() =>
-                {
-                    self.check_unwritten(state, write, offset)?;
                     None
                 }
                 _ if state.owner.is_some() => self.attempt_as_owner(state, write)?,
@@ -381,41 +357,14 @@ impl Core {
         if kernel_offset.expected_size == Some(size) { Ok(()) } else { Err(Errno::AGAIN.into()) }
     }
 
-    /// Fails with `EAGAIN` if the write would replace data. Data found under any lease is reason to refuse. But only an
-    /// owner may conclude that there is none, or another host could write there between the check and the write.
-    fn check_unwritten(
-        self: &Arc<Self>,
-        state: &mut Guard<'_>,
-        write: &mut Write,
-        offset: u64,
-    ) -> Result<()> {
-        let (size, is_owner) = (state.attributes.size, state.owner.is_some());
-        let checked = is_owner.then_some((state.lease_generation, size));
-        // Zeros that lie above every gap were written by someone, so they are data.
-        let replaced_end = size.min(offset.saturating_add(write.bytes.len() as u64));
-        if is_owner && offset < size && replaced_end > state.attributes.gaps_end {
-            return Err(Errno::AGAIN.into());
-        }
-        if offset < size || !is_owner {
-            let mut present = vec![0; write.bytes.len()];
-            let length = Guard::unlocked(state, || self.read(write.file, offset, &mut present))?;
-            if present[..length].iter().any(|&byte| byte != 0) {
-                return Err(Errno::AGAIN.into());
-            }
-        }
-        (write.position, write.want) = (Position::IfUnwritten { offset, checked }, Want::Own);
-        Ok(())
-    }
-
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
         let (inode, bytes) = (&write.file.inode, write.bytes);
-        let outcome = match (write.position, write.position.offset()) {
-            (Position::IfUnwritten { offset, .. }, _) => self.attempt_unwritten_shared(state, write, offset),
-            (_, Some(offset)) => self.attempt_shared(state, write, offset),
-            (_, None) if state.pending_appends.keeps_lost_records() => {
+        let outcome = match write.position.offset() {
+            Some(offset) => self.attempt_shared(state, write, offset),
+            None if state.pending_appends.keeps_lost_records() => {
                 interrupt::wait(&inode.changed, state).map(|()| None)
             }
-            (_, None) => {
+            None => {
                 let may_return_early = matches!(write.position, Position::AnyEnd) && !write.is_synchronous();
                 let offset = self.append_shared(inode, state, bytes, may_return_early);
                 offset.and_then(|offset| state.try_save().map(|()| Some(offset)))

@@ -44,7 +44,6 @@ const MAX_REQUESTS_PER_CALL: u8 = 3;
 pub(super) struct LeaseRequests {
     left: u8,
     ahead: u64,
-    is_sequential: bool,
 }
 
 /// A long write that begins beyond what the file has stored is probably one host's slice of a file that many write.
@@ -76,13 +75,8 @@ impl Write<'_> {
                 if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
             // A synchronous write would be published at once, and is quicker written through.
             let left = if is_sequential && !is_synchronous { MAX_REQUESTS_PER_CALL } else { 0 };
-            LeaseRequests { left, ahead, is_sequential }
+            LeaseRequests { left, ahead }
         })
-    }
-
-    /// Whether a write that may replace no data should be tried without taking ownership of the file.
-    pub(super) fn may_stay_shared(&mut self, state: &mut State, offset: u64) -> bool {
-        self.want != Want::Own && state.owner.is_none() && self.lease_requests(state, offset).is_sequential
     }
 }
 
@@ -112,32 +106,6 @@ impl Core {
         let bytes = &write.bytes[..(end - offset) as usize];
         self.write_shared(&write.file.inode, state, offset, bytes, &mut write.progress)?;
         Ok(write.advance(offset, bytes.len()))
-    }
-
-    /// For a write that may be an append, and so must replace no data. Without ownership there are two proofs of that:
-    /// a lease on chunks in which nothing has been written from `offset` on, or a reservation past the end of the file.
-    /// A single proof must cover the whole write.
-    pub(super) fn attempt_unwritten_shared(
-        self: &Arc<Self>,
-        state: &mut Guard<'_>,
-        write: &mut Write,
-        offset: u64,
-    ) -> Result<Option<u64>> {
-        let range = range_of(offset, write.bytes.len() as u64)?;
-        let may_be_leased = indexes(&range).all(|index| state.layout.place(index).is_none());
-        if may_be_leased && !self.prepare_leases(state, write, &range)? {
-            return Ok(None);
-        }
-        if indexes(&range).all(|index| state.leased_chunk(index).is_some_and(|it| it.end <= offset)) {
-            return self.buffer_leased(state, write, range);
-        }
-        if offset >= state.attributes.size
-            && self.write_past_end(&write.file.inode, state, offset, write.bytes)?
-        {
-            return Ok(Some(offset));
-        }
-        write.lease_requests(state, offset).is_sequential = false;
-        Ok(None)
     }
 
     /// Waits for a publication of the write's chunks, or asks for a lease on its holes. Returns false if it did either,

@@ -45,23 +45,6 @@ impl Core {
         })
     }
 
-    /// As [`Self::write_shared`], but only if all of the write lies past the end of the file. Returns whether it did.
-    pub(super) fn write_past_end(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &mut Guard<'_>,
-        offset: u64,
-        bytes: &[u8],
-    ) -> Result<bool> {
-        fencing_failure(inode, state, |state, epoch| {
-            let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
-            if extends {
-                self.write_through(inode, state, (epoch, extends), offset, bytes, &mut Progress::default())?;
-            }
-            Ok(extends)
-        })
-    }
-
     fn write_through(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
