@@ -49,5 +49,5 @@ The old and new code ran alternately, three times each. The second row imitates 
 | | After | 480-577 | 1,023-1,417 | 307-445 | 279-333 |
 
 The runs are noisy, and only two differences stand out. Joined writes are faster than writes of 1 MiB. And a new thread for each look, which was expected to cost 40 µs, cost 200.
-That thread was there because a caller in `execve` can block the look until its asynchronous request is answered. A read now looks on its own thread, and a watcher ends that rare wait.
-So the last row is left only for writes with `O_DIRECT`, for such reads before Linux 5.16, and once for each long call. That change was not timed.
+That thread was there because a caller in `execve` can block the look until its asynchronous request is answered. A read now looks on its own thread, and a watcher [ends that rare wait](bugs/execve-and-its-read-waited-for-each-other.md).
+So the last row is left only for writes with `O_DIRECT`, and once for each long call. That change was not timed.

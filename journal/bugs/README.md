@@ -26,6 +26,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
+| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
@@ -296,6 +297,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`drain --wait` never returns for a server with a failed drive](drain-waits-for-a-failed-drive.md) | hang or crash |
 | [A drive on a full file system did not reopen](drive-on-a-full-file-system-did-not-reopen.md) | hang or crash |
 | [etcd 3.5 did not start with Catena's settings](etcd-3-5-did-not-start.md) | hang or crash |
+| [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
 | [Replacing expired credentials made every meta server exit](expired-credentials-stopped-every-meta-server.md) | hang or crash |
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |

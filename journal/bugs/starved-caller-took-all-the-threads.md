@@ -9,9 +9,9 @@ Each of her 400 `stat` calls then kept one of the mount's 4,096 threads. The mou
 
 **Cause.** The mount [waits for such a thread](size-raised-before-a-starved-truncate.md) before it raises the remembered size. Nothing limited the number of those waits.
 
-**Fix.** They have the limits of [inspections](users-memory-hung-the-mount.md), and count against the user whose thread is starved: 256 may last over a second, and 512 for all users.
-The mount takes the inode lock only after the wait.
+**Fix.** At most 256 calls may wait for over a second. One of them watches the thread, and the others sleep.
+At first each call watched for itself, with a settle's thread of its own. 400 calls then filled two cores, and their second, which is counted in rounds, lasted from 10 s to over 30 s.
 
-**Cost.** Beyond the limits, the mount raises the size without waiting. When the thread runs it can lower the size again, until the mount's next poll a second later or the next `stat`.
+**Cost.** Further calls fail with `EIO`.
 
 **Test.** `test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount` and `test_the_mount_does_not_hold_an_inode_lock_while_it_waits_for_a_starved_thread` in `testing/regressions/test_hostile_users.py`.
