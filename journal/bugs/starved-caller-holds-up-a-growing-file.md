@@ -19,5 +19,8 @@ If the file is not open, the call succeeds, and the next `open` on her host wait
 A limit on the wait would be worse: when her thread ran, the kernel would cut its pages at the old size, which gives [a false end of file](false-end-of-file-at-the-remembered-size.md) and loses other users' stores.
 The mount could raise her thread's priority, but she could lower it again.
 
+Each waiting call [takes a thread](starved-caller-took-all-the-threads.md), so beyond about 256 on one mount they fail with `EIO` after a second, whoever made them.
+`01a14f72` answered those at once, but during a truncate some kernels give `stat` the smaller of the answer's size and their own.
+
 **Test.** `test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers` and the test after it in `testing/regressions/test_hostile_users.py`.
-`test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers` there is expected to fail.
+`test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers` and `test_a_user_who_starves_her_thread_makes_no_other_call_fail` there are expected to fail.

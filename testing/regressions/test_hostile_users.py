@@ -316,7 +316,9 @@ def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
         expect((renamed is None) == (name in writers), f"after the {name}'s sync, rename gives {renamed!r}")
 
 
-def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(lab):
+def sizes_behind_a_starved_truncate(lab) -> list[int]:
+    """What 400 calls of `stat` give. No more than 256 may wait."""
+
     def size_or_errno() -> int:
         try:
             return os.stat(here).st_size
@@ -335,7 +337,18 @@ def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(la
             threading.Thread(target=lambda: sizes.append(size_or_errno()), daemon=True).start()
         expect(eventually(lambda: len(sizes) >= 400 - 256), f"{400 - len(sizes)} calls wait for her thread")
     wait_until(lambda: len(sizes) == 400, "all the calls have returned")
+    return sizes
+
+
+def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(lab):
+    sizes = sizes_behind_a_starved_truncate(lab)
     expect(set(sizes) == {3, -errno.EIO} and sizes.count(3) > 200, f"{sizes.count(3)} calls give the size")
+
+
+@known_issue("starved-caller-holds-up-a-growing-file")
+def test_a_user_who_starves_her_thread_makes_no_other_call_fail(lab):
+    sizes = sizes_behind_a_starved_truncate(lab)
+    expect(sizes == [3] * 400, f"{sizes.count(3)} calls give the size")
 
 
 def test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers(lab):
