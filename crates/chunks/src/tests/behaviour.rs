@@ -62,12 +62,15 @@ fn a_drive_keeps_its_continuity_token_although_another_user_owns_its_identity_fi
 }
 
 #[test]
-fn the_drive_follows_the_model_and_leaks_no_space() {
+pub(super) fn the_drive_follows_the_model_and_leaks_no_space() {
     for directory in [tempfile::tempdir().unwrap(), scratch()] {
         let options = Options { capacity_bytes: Some(64 << 20), ..Options::default() };
         let mut workload = Workload::new(3, 5);
-        let reopen =
-            || Drive::open_on(Arc::new(RealDisk), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
+        let reopen = || {
+            Drive::open_on(Arc::new(RealDisk), directory.path(), CLUSTER, &options, sizes(64))
+                .map(at_tested_level)
+                .unwrap()
+        };
         for _ in 0..4 {
             let drive = reopen();
             for _ in 0..200 {
@@ -180,7 +183,7 @@ fn writes_without_bytes_are_refused_when_the_index_is_full_and_the_drive_still_d
 }
 
 #[test]
-fn a_pin_holds_its_bytes_through_later_versions_and_holds_nothing_else() {
+pub(super) fn a_pin_holds_its_bytes_through_later_versions_and_holds_nothing_else() {
     let directory = scratch();
     let drive = open_with_capacity(directory.path(), CHUNK_BYTES);
     let length = 4 * BLOCK_BYTES;
@@ -249,7 +252,7 @@ fn calls_that_name_the_wrong_version_or_length_change_nothing() {
 }
 
 #[test]
-fn readers_see_whole_versions_in_order_while_writers_reuse_space() {
+pub(super) fn readers_see_whole_versions_in_order_while_writers_reuse_space() {
     const CHUNKS: u64 = 6;
     const WRITES: u64 = 400;
     let directory = scratch();

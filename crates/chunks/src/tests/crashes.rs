@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::model::{Contents, Workload};
 use super::power::{Event, Image, Recorder};
-use super::{CLUSTER, LOG_PAGES, chunk, open_on, payload, scratch, sizes, state};
+use super::{CLUSTER, LOG_PAGES, at_tested_level, chunk, open_on, payload, scratch, sizes, state};
 use crate::{Drive, Error, Options};
 
 /// The tests' default log is too short for inline data.
@@ -74,6 +74,7 @@ fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
     let drive =
         Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(log_pages))
+            .map(at_tested_level)
             .unwrap();
     let (id, mut workload) = (drive.id(), Workload::new(seed, 3));
     // After each call: the events so far, the commit sequence, and the changes promised and made.
@@ -114,12 +115,12 @@ fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
 }
 
 #[test]
-fn a_crash_at_any_point_keeps_what_was_promised() {
+pub(super) fn a_crash_at_any_point_keeps_what_was_promised() {
     assert!(crash_everywhere(0, 50, LOG_PAGES) > 200);
 }
 
 #[test]
-fn a_crash_at_any_point_keeps_inline_writes() {
+pub(super) fn a_crash_at_any_point_keeps_inline_writes() {
     assert!(crash_everywhere(1, 40, CARRYING_LOG_PAGES) > 100);
 }
 
@@ -139,7 +140,7 @@ fn many_more_crashes() {
 }
 
 #[test]
-fn any_failed_write_or_sync_stops_the_drive_and_loses_nothing() {
+pub(super) fn any_failed_write_or_sync_stops_the_drive_and_loses_nothing() {
     for fail_after in 0..120 {
         let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
         let drive = open_on(disk.clone(), directory.path()).unwrap();

@@ -33,8 +33,9 @@ fn flip_in_chunk(pinned: &Pinned, offset: u32) {
 /// A drive that was killed, with changes in both its index and its log, and one that was closed.
 fn used_drives() -> ([Image; 2], Workload) {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
-    let drive =
-        Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(32)).unwrap();
+    let drive = Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(32))
+        .map(at_tested_level)
+        .unwrap();
     let mut workload = Workload::new(2, 12);
     (0..100).for_each(|_| workload.step(&drive).unwrap());
     drive.engine.checkpoint_beyond(0).unwrap();
@@ -64,7 +65,7 @@ fn notices(image: &Image, expected: &Contents, harm: impl FnOnce(&Path)) -> bool
 }
 
 #[test]
-fn a_bit_flipped_in_any_sector_of_the_index_or_log_is_harmless_or_reported() {
+pub(super) fn a_bit_flipped_in_any_sector_of_the_index_or_log_is_harmless_or_reported() {
     let (images, mut workload) = used_drives();
     let expected = workload.now().clone();
     for (image, name) in
@@ -86,7 +87,7 @@ fn a_bit_flipped_in_any_sector_of_the_index_or_log_is_harmless_or_reported() {
 }
 
 #[test]
-fn a_file_that_is_missing_or_cut_short_is_damage() {
+pub(super) fn a_file_that_is_missing_or_cut_short_is_damage() {
     let (images, workload) = used_drives();
     for image in &images {
         for name in ["index", "log", "identity", "data-0"] {
@@ -152,7 +153,7 @@ fn a_cache_may_hide_damage_to_the_index_but_gives_no_wrong_answer() {
 }
 
 #[test]
-fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
+pub(super) fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
     let directory = tempfile::tempdir().unwrap();
     let drive = open(directory.path()).unwrap();
     let length = 3 * BLOCK_BYTES + 5;
@@ -184,7 +185,7 @@ fn write_losing_edges(drive: &Drive, index: u64, sequence: u64, patch: Patch) {
 }
 
 #[test]
-fn a_patch_of_a_corrupt_block_is_staged_once_the_block_is_supplied() {
+pub(super) fn a_patch_of_a_corrupt_block_is_staged_once_the_block_is_supplied() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
     write(&drive, 0, 1, Patch::replace(1000)).unwrap();
@@ -200,7 +201,7 @@ fn a_patch_of_a_corrupt_block_is_staged_once_the_block_is_supplied() {
 }
 
 #[test]
-fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
+pub(super) fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
     let (length, block) = (3 * BLOCK_BYTES, BLOCK_BYTES as usize);
@@ -224,7 +225,7 @@ fn a_copy_with_lost_blocks_keeps_those_that_the_drive_already_has() {
 }
 
 #[test]
-fn a_patch_does_not_launder_a_corrupt_block() {
+pub(super) fn a_patch_does_not_launder_a_corrupt_block() {
     let cut = Patch { keep: 500, offset: 0, length: 0 };
     let patches =
         [Patch::overwrite(200, 10), Patch::overwrite(1000, 10), Patch::overwrite(2 * BLOCK_BYTES, 0), cut];
@@ -378,7 +379,7 @@ fn a_log_without_pages_is_damage() {
 
 /// A record that ends with its own checksum adds nothing to the checksum of its block, whatever it holds.
 #[test]
-fn a_copy_with_a_lost_block_does_not_keep_an_old_block_that_only_has_the_same_checksum() {
+pub(super) fn a_copy_with_a_lost_block_does_not_keep_an_old_block_that_only_has_the_same_checksum() {
     let sealed = |byte| {
         let record = vec![byte; BLOCK_BYTES as usize - 4];
         Payload::checksummed(0, [&record[..], &catena_types::checksum(&record).to_le_bytes()].concat().into())

@@ -46,7 +46,7 @@ impl Disk for Filling {
 
 fn open_preallocated(disk: &Arc<Filling>, path: &Path, log_pages: u64) -> Drive {
     let options = Options { preallocate: true, ..Options::default() };
-    at_newest_level(Drive::open_on(disk.clone(), path, CLUSTER, &options, sizes(log_pages)).unwrap())
+    at_tested_level(Drive::open_on(disk.clone(), path, CLUSTER, &options, sizes(log_pages)).unwrap())
 }
 
 fn stored_bytes(path: &Path) -> u64 {

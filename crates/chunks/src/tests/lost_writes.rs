@@ -177,7 +177,7 @@ fn a_page_lost_from_both_copies_of_the_log_is_damage_if_a_batch_follows() {
 }
 
 #[test]
-fn a_zeroed_sector_of_the_log_loses_nothing() {
+pub(super) fn a_zeroed_sector_of_the_log_loses_nothing() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
     (1..4).for_each(|index| write(&drive, index, index, Patch::replace(10)).unwrap());
@@ -293,9 +293,9 @@ fn one_flipped_bit_in_a_sector_does_not_stop_the_verification_of_the_index() {
 /// The page cache hides a lost page, so the drive goes on through more laps of the log and more checkpoints. The power
 /// fails at several later moments.
 #[test]
-fn any_one_flushed_page_lost_under_a_mixed_workload_gives_the_right_data_or_damage() {
+pub(super) fn any_one_flushed_page_lost_under_a_mixed_workload_gives_the_right_data_or_damage() {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
-    let drive = open_ring(disk.clone(), directory.path()).unwrap();
+    let drive = open_ring(disk.clone(), directory.path()).map(at_tested_level).unwrap();
     let (mut workload, mut random) = (Workload::new(3, 12), SmallRng::seed_from_u64(3));
     let (mut starts, mut damaged, mut whole) = (vec![disk.events.lock().len(); 2], 0, 0);
     for round in 0..8 {

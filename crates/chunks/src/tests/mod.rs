@@ -4,6 +4,7 @@ mod behaviour;
 mod caching;
 mod checks;
 mod crashes;
+mod crcs;
 mod damage;
 mod digests;
 mod full;
@@ -15,6 +16,7 @@ mod power;
 mod same_checksums;
 mod scale;
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -36,6 +38,11 @@ const CHAIN: ChainId = ChainId(1);
 /// So short that the ring wraps, and fills, every few changes.
 const LOG_PAGES: u64 = 8;
 
+thread_local! {
+    /// The check that this test's drives write. See [`crcs`].
+    static TESTED_KIND: Cell<CheckKind> = const { Cell::new(CheckKind::Xxh3) };
+}
+
 /// In memory where possible: the tests that use it simulate durability for themselves.
 fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
@@ -46,7 +53,7 @@ fn sizes(log_pages: u64) -> Sizes {
 }
 
 fn open(path: &Path) -> Result<Drive> {
-    Drive::open(path, CLUSTER, Options::default()).map(at_newest_level)
+    Drive::open(path, CLUSTER, Options::default()).map(at_tested_level)
 }
 
 fn open_with(path: &Path, kind: CheckKind) -> Drive {
@@ -60,13 +67,13 @@ fn level_with(kind: CheckKind) -> FormatLevel {
 }
 
 /// It writes nothing, since the test may have made writes fail.
-fn at_newest_level(drive: Drive) -> Drive {
-    drive.engine.format_level.store(FormatLevel::NEWEST.0, std::sync::atomic::Ordering::Relaxed);
+fn at_tested_level(drive: Drive) -> Drive {
+    drive.engine.format_level.store(level_with(TESTED_KIND.get()).0, std::sync::atomic::Ordering::Relaxed);
     drive
 }
 
 fn open_with_faults(path: &Path) -> Result<Drive> {
-    Drive::open(path, CLUSTER, Options { inject_faults: true, ..Options::default() }).map(at_newest_level)
+    Drive::open(path, CLUSTER, Options { inject_faults: true, ..Options::default() }).map(at_tested_level)
 }
 
 /// Returns once the fault is in force.
@@ -76,7 +83,7 @@ fn inject(path: &Path, fault: &str) {
 }
 
 fn open_on(disk: Arc<dyn Disk>, path: &Path) -> Result<Drive> {
-    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES)).map(at_newest_level)
+    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES)).map(at_tested_level)
 }
 
 fn chunk(index: u64) -> ChunkId {
