@@ -185,9 +185,9 @@ impl Cluster {
             }
             (Some(Record::Chain(after)), Some(Record::Chain(before))) => {
                 // A member that the operator has replaced may return with a write that it had committed alone.
-                let is_unharmed = self.destruction.targets.is_empty()
-                    && !self.destruction.deposed_in.contains_key(&after.id);
-                if after.has_lost_writes && is_unharmed {
+                let has_dropped_a_commit = self.destruction.deposed_in.contains_key(&after.id)
+                    && (before.has_lost_writes || self.world.ledger.has_written_off(after.id));
+                if after.has_lost_writes && self.destruction.targets.is_empty() && !has_dropped_a_commit {
                     return Err(format!("no drive lost anything, but the manager says so: {after:?}"));
                 }
                 let is_unaware = self.world.scenario.outage.is_some()
