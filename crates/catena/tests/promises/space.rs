@@ -39,15 +39,18 @@ fn assert_sticks(file: File) {
 #[test]
 fn files_whose_room_another_program_has_taken_say_so() {
     on_lab(Options::default(), |lab, [mount, ..]| {
-        let (servers, paths) =
-            ([0, 1, 2].map(|it| Kind::Storage.node(it)), ["synced", "renamed"].map(|name| mount.join(name)));
+        let (servers, paths) = (
+            [0, 1, 2].map(|it| Kind::Storage.node(it)),
+            ["synced", "renamed", "closed"].map(|name| mount.join(name)),
+        );
         let files = paths.each_ref().map(|path| create(path).unwrap());
         fs::write(mount.join("published"), "old").unwrap();
         servers.iter().for_each(|&server| lab.pause(server).unwrap());
         files.iter().for_each(|file| file.write_all_at(&noise(16 * MIB), 0).unwrap());
         servers.iter().for_each(|&server| lab.drive_fault(server, 0, Some(&DriveFault::Full)).unwrap());
         servers.iter().for_each(|&server| lab.resume(server).unwrap());
-        let ([synced, renamed], path) = (files, &paths[1]);
+        let ([synced, renamed, closed], path) = (files, &paths[1]);
+        assert_fails(close(closed), libc::ENOSPC);
         assert_fails(synced.sync_all(), libc::ENOSPC);
         assert_sticks(synced);
 
