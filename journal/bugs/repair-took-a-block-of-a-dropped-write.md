@@ -1,6 +1,6 @@
 # A repair took a block of a write that the chain had gone on without
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** drives and chains.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** drives and chains.
 
 **How it showed.** A chain's last member committed an unfinished overwrite and went down, and `catena trust` brought the chain back from the other two, without that write.
 Another part of the chunk was written, and the first block then became corrupt on both. When the third drive returned, reads gave the bytes of the dropped write.
@@ -19,3 +19,4 @@ A tester showed that after four restarts all older writes then merged into one r
 when the drive had been away for more restarts than that. That loss needs fewer faults than this bug, and ordinary data, so we undid the fix. A sound one needs room in the chunk's state for the end of every chain version.
 
 **Test.** `test_a_repair_takes_no_block_of_a_write_that_the_chain_went_on_without` in `testing/regressions/test_corrupt_blocks.py`.
+For a block that has only its CRC, `a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without` in `crates/chain/tests/scenarios/main.rs` is expected to fail.

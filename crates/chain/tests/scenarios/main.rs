@@ -163,6 +163,25 @@ fn a_chunks_history_shows_which_bytes_of_an_old_copy_are_still_good() {
     assert!(unchanged(&rig).is_empty());
 }
 
+// Known issue: repair-took-a-block-of-a-dropped-write
+#[test]
+#[should_panic(expected = "left: [true, true]")]
+fn a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without() {
+    let mut rig = chain_holding("0123456789");
+    let state = |rig: &Rig| rig.drives[0].committed[&CHUNK].0.clone();
+    (2..50).for_each(|sequence| _ = rig.patch((1, sequence), 4, "x"));
+    let kept = state(&rig).version;
+    let dropped = Version { sequence: kept.sequence + 1, ..kept };
+    rig.publish(&[0, 1], None, &[]);
+    for sequence in 50..150 {
+        rig.patch((1, sequence), 4, "y");
+        assert_eq!(
+            [kept, dropped].map(|other| state(&rig).may_take_block_of(other, &(0..1), CheckKind::Crc)),
+            [true, false]
+        );
+    }
+}
+
 #[test]
 fn a_chunks_history_keeps_distant_writes_apart_after_many_chain_versions() {
     let mut rig = chain_holding("0123456789");
