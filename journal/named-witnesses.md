@@ -51,4 +51,5 @@ The median of 500 `mkdir`s on a lab of six servers, in ms, in three alternating 
 - Below format level 5 nothing is stored, since the previous release would record elsewhere. A server then still asks every storage server, and waits only for those that are up or that chains wait for.
 - A leader that reaches etcd but not its witnesses used to carry on. It now resigns if the manager hears those servers and there is a standby.
 - Many tests of clients freeze every storage server to hold a write in flight, and expect meta to commit meanwhile. Eight of the first hundred library tests hung. No safe rule allows that:
-  witnesses that were all absent cannot tell it from a power cut. So those suites start meta with the hidden flag `--unsafe-skip-silent-witnesses`. Labs, chaos and the tests of outages do not.
+  witnesses that were all absent cannot tell it from a power cut. So each such test asks for meta's hidden flag `--unsafe-skip-silent-witnesses`.
+  At first whole suites had it, which took about 630 tests off the default settings for the sake of about 50.

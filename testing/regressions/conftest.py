@@ -10,19 +10,6 @@ from harness import Lab, sandbox
 
 DEFAULT_TIME_LIMIT_SECONDS = 240
 LOG_LINES = 15
-# These take every storage server away to hold a write in flight, and need meta to go on meanwhile.
-SKIP_SILENT_WITNESSES = {
-    "test_chain_recovery",
-    "test_client_stalls",
-    "test_mapped_stores",
-    "test_mount_hangs",
-    "test_mount_recovery",
-    "test_posix_gaps",
-    "test_shared_files_under_faults",
-    "test_stale_kernel_state",
-    "test_stalled_calls",
-    "test_write_guarantees",
-}
 
 
 @pytest.fixture
@@ -50,7 +37,7 @@ def pytest_pyfunc_call(pyfuncitem):
     seconds = limit.args[0] if limit else DEFAULT_TIME_LIMIT_SECONDS
 
     def run() -> None:
-        if pyfuncitem.path.stem in SKIP_SILENT_WITNESSES:
+        if pyfuncitem.get_closest_marker("skip_silent_witnesses"):
             os.environ["CATENA_UNSAFE_SKIP_SILENT_WITNESSES"] = "true"
         pyfuncitem.obj(**arguments)
 

@@ -118,6 +118,7 @@ def block_the_mount_on_a_page(lab):
     return load
 
 
+@pytest.mark.skip_silent_witnesses
 def test_the_mount_recovers_from_a_panic_during_a_page_fault(lab):
     lab.up()
     load = block_the_mount_on_a_page(lab)
@@ -138,6 +139,7 @@ def has_metrics(address):
         return False
 
 
+@pytest.mark.skip_silent_witnesses
 def test_the_metrics_return_after_a_crash_during_a_page_fault(lab):
     lab.up()
     address = lab.flag("mount-0", "--metrics-listen")
@@ -157,6 +159,7 @@ def test_a_remount_with_a_program_on_the_mount_succeeds_or_is_refused(lab):
 
 
 @pytest.mark.parametrize("call", ["page fault", "release of a lock"])
+@pytest.mark.skip_silent_witnesses
 def test_a_stalled_msync_leaves_other_files_alone(lab, call):
     lab.up()
     pages = 1200
@@ -181,6 +184,7 @@ def test_a_stalled_msync_leaves_other_files_alone(lab, call):
         expect(outcome is None, f"after the holder's close, another host's flock gives {outcome!r}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_read_that_meta_delayed_does_not_wait_for_other_files_chains(lab):
     lab.up()
     size = 16 * MIB
@@ -287,6 +291,7 @@ def guard_of(mount_point):
                     return int(process.name)
 
 
+@pytest.mark.skip_silent_witnesses
 def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
     loading = kill_during_a_raise(lab, with_guard=False)
     expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
@@ -294,6 +299,7 @@ def test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size(lab):
     wait_until(lambda: not guard_of(lab.path(0)), "the guard has ended")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_new_mount_ends_the_calls_of_one_that_was_killed_with_its_guard(lab):
     loading = kill_during_a_raise(lab, with_guard=True)
     cluster = ["--managers", lab.flag("mount-1", "--managers"), "--credentials", lab.credentials("client")]
@@ -303,6 +309,7 @@ def test_a_new_mount_ends_the_calls_of_one_that_was_killed_with_its_guard(lab):
 
 
 @known_issue("killed-mount-keeps-its-connection", sometimes=True)
+@pytest.mark.skip_silent_witnesses
 def test_calls_end_when_a_mount_is_killed_with_its_guard(lab):
     loading = kill_during_a_raise(lab, with_guard=True)
     expect(loading.outcome(10) is not HUNG, "the page fault outlives the mount")
@@ -376,6 +383,7 @@ def test_a_sandbox_aborts_no_mount_that_it_has_inherited(lab):
     expect(isinstance(first_request, bytes), f"the other file system's device gives {first_request!r}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_user_who_once_had_a_mounts_number_does_not_pass_for_the_mount(lab):
     os.environ["CATENA_SYNCFS"] = "false"
     earlier = [mount_unserved(lab.scratch / str(number)) for number in range(64)]

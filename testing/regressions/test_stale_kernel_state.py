@@ -347,6 +347,7 @@ def extend_while_the_drives_are_away(lab, pause_seconds=0):
 
 
 @pytest.mark.parametrize("is_linked", [False, True])
+@pytest.mark.skip_silent_witnesses
 def test_a_slice_extends_a_followed_file_without_waiting_for_the_drives(lab, is_linked):
     follower = extend_while_the_drives_are_away(lab)
     lab.signal(signal.SIGCONT, *lab.servers())
@@ -356,6 +357,7 @@ def test_a_slice_extends_a_followed_file_without_waiting_for_the_drives(lab, is_
     expect(found == b"w", f"the last byte reads as {found}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_slice_stays_buffered_after_its_writer_has_paused(lab):
     extend_while_the_drives_are_away(lab, pause_seconds=3)  # An idle shared lease ends after a second.
 
@@ -383,6 +385,7 @@ def test_the_size_of_a_slice_does_not_outlast_the_followers_own_truncate(lab):
     expect(len(wrong) <= 2, f"{len(wrong)} appends leave the position past the end, such as at {wrong[:1]}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_growth_is_followed_below_the_end_of_a_slice_that_was_lost(lab):
     follower = extend_while_the_drives_are_away(lab)
     lab.crash("mount-1")
@@ -1098,6 +1101,7 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab):
         expect(sum(wins) == 1, f"the hosts' renames of {name} succeed: {wins}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read(lab):
     lab.up()
     here, there = lab.paths("file")

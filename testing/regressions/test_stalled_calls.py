@@ -28,6 +28,7 @@ def open_shared_log(lab):
     return logs
 
 
+@pytest.mark.skip_silent_witnesses
 def test_an_append_on_its_way_does_not_follow_lost_records(lab):
     lab.up("--drive-gib=1", servers=1)
     log = open_shared_log(lab)[1]
@@ -80,6 +81,7 @@ def test_slow_appends_end_while_one_server_is_out_of_reach(lab, node, lengths, m
     expect(read_file(lab.path(0, "log")).endswith(b"".join(records)), "the log lacks the records")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_stalled_slice_leaves_other_files_alone(lab):
     lab.up()
     write_file(lab.path(1, "other"), b"")

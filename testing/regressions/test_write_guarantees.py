@@ -196,6 +196,7 @@ def test_a_move_between_volumes_keeps_an_unsynced_write_just_before_the_removal(
 
 
 @pytest.mark.parametrize("call", ["overwrite", "slice"])
+@pytest.mark.skip_silent_witnesses
 def test_a_host_that_dies_in_a_write_leaves_no_error_for_another_that_reads_and_writes(lab, call):
     lab.up()
     here, there = lab.paths("file")
@@ -245,6 +246,7 @@ def test_a_mount_without_syncfs_buffers_no_change(lab, call):
     expect(found == expected, f"the file has {found}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(lab):
     lab.up("--syncfs=false", "--flag=mount=--buffer-without-syncfs")
     descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
@@ -383,6 +385,7 @@ def test_an_append_of_20_mib_is_stored_in_one_piece(lab):
     expect_whole_appends(*lab.paths("log"), 20 * MIB)
 
 
+@pytest.mark.skip_silent_witnesses
 def test_long_appends_stay_whole_however_long_another_host_waits(lab):
     lab.up()
     large_path, small_path = lab.paths("log")
@@ -474,6 +477,7 @@ def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(l
     expect(found == bytes(50_000), f"the hole has {summary(found)}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_an_append_does_not_take_effect_after_its_error(lab):
     lab.up()
     logs = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_SYNC) for path in lab.paths("log")]
@@ -498,6 +502,7 @@ def stop(lab, mount):
     return lambda: not lab.is_running(mount)
 
 
+@pytest.mark.skip_silent_witnesses
 def test_a_write_that_gives_eintr_at_sigterm_has_not_happened(lab):
     lab.up()
     write_file(lab.path(0, "file"), b"x" * PAGE)

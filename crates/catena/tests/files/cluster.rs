@@ -14,6 +14,7 @@ pub const CHUNK: usize = catena_types::CHUNK_BYTES as usize;
 pub const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
 pub const WRITE: OpenOptions =
     OpenOptions { write: true, truncate: false, exclusive: false, sync: false, append: false };
+pub const SKIP_SILENT_WITNESSES: &str = "meta=--unsafe-skip-silent-witnesses";
 
 pub struct Cluster(pub ScratchLab);
 
@@ -32,9 +33,13 @@ impl Cluster {
         Self::with(Options { etcd: true, drives: Some(1), ..Options::default() })
     }
 
-    pub fn with(mut options: Options) -> Self {
-        // Many tests freeze every storage server to hold a write in flight, and need meta to go on meanwhile.
-        options.flags.push("meta=--unsafe-skip-silent-witnesses".parse().unwrap());
+    /// For tests that stop most storage servers at once, and need meta to commit meanwhile.
+    pub fn skipping_silent_witnesses(servers: u16) -> Self {
+        let flags = vec![SKIP_SILENT_WITNESSES.parse().unwrap()];
+        Self::with(Options { servers: Some(servers), drives: Some(1), flags, ..Options::default() })
+    }
+
+    pub fn with(options: Options) -> Self {
         Self(ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &Options { mounts: Some(0), ..options }).unwrap())
     }
 

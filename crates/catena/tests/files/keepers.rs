@@ -54,7 +54,7 @@ fn a_truncate_under_modified_pages_keeps_its_lease_though_a_recall_has_begun() {
 
 #[test]
 fn no_lease_is_kept_during_a_page_read_that_has_had_to_ask_meta_again() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [reader, writer] = cluster.clients();
     store(&writer, "file", b"old");
     let file = File::open_to_read(&reader, "file");

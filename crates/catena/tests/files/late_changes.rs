@@ -235,7 +235,7 @@ fn a_killed_append_comes_before_later_calls_or_never_lands() {
 
 #[test]
 fn a_large_append_that_is_killed_on_its_way_to_the_chains_is_withdrawn() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [old, new] = cluster.clients().map(|client| File::open(&client, "log"));
     old.write(0, &vec![0; SIZE]);
     while_sharing(&[&old, &new], || settle(500));

@@ -70,7 +70,7 @@ fn append_early(file: &File, bytes: &[u8]) -> catena_client::Result<()> {
 
 /// Runs `then` on the handle of a shared file of `CHUNK + 1` bytes, whose latest append has returned and will be lost.
 fn after_a_lost_append(then: impl FnOnce(&Cluster, &File) + Send) {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [appender, first, second] = cluster.clients().map(|client| File::open(&client, "log"));
     appender.write(0, &pattern(1, CHUNK + 1));
     appender.sync();

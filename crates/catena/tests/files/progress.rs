@@ -128,7 +128,14 @@ fn together<T>(cluster: &Cluster, start: impl FnOnce() -> T) -> T {
 
 #[test]
 fn hosts_that_wait_for_each_others_slices_get_an_error_from_a_full_cluster() {
-    let cluster = small_cluster();
+    let flags = vec![SKIP_SILENT_WITNESSES.parse().unwrap()];
+    let cluster = Cluster::with(Options {
+        servers: Some(1),
+        drives: Some(1),
+        drive_gib: Some(1),
+        flags,
+        ..Options::default()
+    });
     let files = share::<2>(&cluster);
     let size = AttributeChanges { size: Some(64 * CHUNK as u64), ..Default::default() };
     files[0].client.setattr(files[0].inode, None, size).unwrap();
@@ -157,7 +164,7 @@ fn hosts_that_wait_for_each_others_slices_get_an_error_from_a_full_cluster() {
 
 #[test]
 fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [writer, appender] = share(&cluster);
     let servers = cluster.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| cluster.pause(server).unwrap());
@@ -185,7 +192,7 @@ fn an_interrupted_write_that_extends_a_shared_file_blocks_no_later_call() {
 
 #[test]
 fn an_interrupted_write_does_not_wait_for_its_hosts_other_writes() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [writer, other] = share(&cluster);
     let servers = cluster.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| cluster.pause(server).unwrap());
@@ -225,7 +232,7 @@ where
 
 #[test]
 fn no_write_begins_beside_a_failed_one_although_the_call_that_gave_up_their_mode_is_interrupted() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [writer, _other] = share(&cluster);
     let servers = cluster.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| cluster.pause(server).unwrap());

@@ -74,7 +74,7 @@ fn a_sync_a_rename_and_a_link_make_another_hosts_writes_durable() {
 
 #[test]
 fn a_sync_waits_for_another_hosts_appends() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     let [writer, other] = cluster.clients().map(|client| File::open(&client, "log"));
     let append = |file: &File| {
         let at_end = KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };

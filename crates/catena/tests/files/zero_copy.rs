@@ -18,7 +18,7 @@ fn give(file: &File, offset: usize, bytes: &[u8], memory_bytes: usize) -> Bytes 
 
 #[test]
 fn a_gift_is_kept_and_paid_for_only_while_new_chunks_in_it_are_being_sent() {
-    let cluster = Cluster::with(Options { servers: Some(1), drives: Some(1), ..Options::default() });
+    let cluster = Cluster::skipping_silent_witnesses(1);
     let [writer, reader] = cluster.clients();
     let (file, mut expected) = (File::open(&writer, "file"), pattern(1, 3 * CHUNK));
     cluster.slow(Kind::Storage.node(0), 0, Some(0)).unwrap();

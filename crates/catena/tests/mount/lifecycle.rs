@@ -7,7 +7,7 @@ use std::process::Stdio;
 use catena_lab::{Kind, poll};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{LIMIT, MIB, await_call, eventually, exit_of, lab, open, shell};
+use crate::{LIMIT, MIB, await_call, eventually, exit_of, lab, lab_skipping_silent_witnesses, open, shell};
 
 #[test]
 fn sigterm_saves_what_was_written_and_unmounts_despite_open_files() {
@@ -31,7 +31,7 @@ fn unmounting_ends_the_process() {
 
 #[test]
 fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
-    let (lab, here, there) = lab();
+    let (lab, here, there) = lab_skipping_silent_witnesses();
     fs::write(&there, vec![7; 4 * MIB]).unwrap();
     let servers = lab.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| lab.pause(server).unwrap());
@@ -56,7 +56,7 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
 
 #[test]
 fn a_process_whose_append_cannot_go_on_can_be_killed() {
-    let (lab, here, there) = lab();
+    let (lab, here, there) = lab_skipping_silent_witnesses();
     let append = |path, record: &str| {
         let mut file = fs::OpenOptions::new().append(true).create(true).open(path).unwrap();
         file.write_all(record.as_bytes()).map(|()| file).unwrap()

@@ -25,15 +25,22 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
-use catena_lab::{Options, ScratchLab, poll};
+use catena_lab::{Flag, Options, ScratchLab, poll};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const MIB: usize = 1 << 20;
 
 /// A small cluster, and one file name as each of its two mounts spells it.
 fn lab() -> (ScratchLab, PathBuf, PathBuf) {
-    // Some tests freeze every storage server to hold a write in flight, and need meta to go on meanwhile.
-    let flags = vec!["meta=--unsafe-skip-silent-witnesses".parse().unwrap()];
+    lab_with(Vec::new())
+}
+
+/// For tests that freeze every storage server to hold a call in flight, and need meta to commit meanwhile.
+fn lab_skipping_silent_witnesses() -> (ScratchLab, PathBuf, PathBuf) {
+    lab_with(vec!["meta=--unsafe-skip-silent-witnesses".parse().unwrap()])
+}
+
+fn lab_with(flags: Vec<Flag>) -> (ScratchLab, PathBuf, PathBuf) {
     let options = Options { servers: Some(3), drives: Some(1), flags, ..Options::default() };
     let lab = ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap();
     let [here, there] = [0, 1].map(|index| lab.directory().mount(index).join("file"));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use catena_lab::{Kind, ScratchLab};
 
 use crate::permissions::{NOBODY, chmod};
-use crate::{lab, lacks};
+use crate::{lab, lab_skipping_silent_witnesses, lacks};
 
 const TEAM: u32 = 4242;
 
@@ -53,7 +53,7 @@ fn a_rename_is_checked_against_what_it_really_moves_and_replaces() {
     if lacks(rustix::process::geteuid().is_root(), "root") {
         return;
     }
-    let (lab, here, there) = lab();
+    let (lab, here, there) = lab_skipping_silent_witnesses();
     chmod(lab.directory().root(), 0o755);
     for (name, mode) in [("", 0o777), ("sticky", 0o1777), ("open", 0o777), ("team", 0o770)] {
         fs::create_dir(there.join(name)).unwrap();

@@ -9,7 +9,9 @@ use std::process::{Child, Command, Stdio};
 use catena_lab::{Kind, Lab, Node};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{MIB, await_call, eventually, exit_of, lab, open, process_status, shell};
+use crate::{
+    MIB, await_call, eventually, exit_of, lab, lab_skipping_silent_witnesses, open, process_status, shell,
+};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_catena");
 
@@ -34,7 +36,7 @@ fn await_requests(lab: &Lab, count: usize) {
 
 #[test]
 fn after_a_crash_a_read_in_flight_is_repeated_and_a_write_in_flight_fails() {
-    let (lab, here, there) = lab();
+    let (lab, here, there) = lab_skipping_silent_witnesses();
     fs::write(&there, vec![7; MIB]).unwrap();
     let servers = lab.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| lab.pause(server).unwrap());
