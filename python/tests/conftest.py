@@ -34,8 +34,6 @@ class Lab:
 def lab():
     lab = Lab(Path(tempfile.mkdtemp(prefix="catena-python-")))
     lab.directory.chmod(0o755)
-    # Some tests freeze every storage server to hold a write in flight, and need meta to go on meanwhile.
-    os.environ["CATENA_UNSAFE_SKIP_SILENT_WITNESSES"] = "true"
     try:
         lab.run("up", "--servers=4", "--drives=1", "--mounts=3", "--volumes=2", "--syncfs")
         os.environ.update(setting.split("=", 1) for setting in shlex.split(lab.run("env"))[1:])
