@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use catena_client::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
-use catena_lab::{Kind, Options};
+use catena_lab::Kind;
 
 use crate::cluster::*;
 

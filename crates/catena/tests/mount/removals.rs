@@ -10,7 +10,7 @@ use std::time::Duration;
 use catena_lab::{Kind, ScratchLab};
 
 use crate::permissions::{NOBODY, chmod};
-use crate::{lab, lab_skipping_silent_witnesses, lacks};
+use crate::{lab_skipping_silent_witnesses, lacks};
 
 const TEAM: u32 = 4242;
 
