@@ -38,7 +38,9 @@ fn assert_sticks(file: File) {
 
 #[test]
 fn files_whose_room_another_program_has_taken_say_so() {
-    on_lab(Options::default(), |lab, [mount, ..]| {
+    // The writes may need a commit while every storage server is frozen.
+    let flags = vec!["meta=--unsafe-skip-silent-witnesses".parse().unwrap()];
+    on_lab(Options { flags, ..Options::default() }, |lab, [mount, ..]| {
         let (servers, paths) = (
             [0, 1, 2].map(|it| Kind::Storage.node(it)),
             ["synced", "renamed", "closed"].map(|name| mount.join(name)),
