@@ -268,7 +268,7 @@ fn a_read_that_outlasts_its_lease_is_redone() {
     if !may_cut() {
         return;
     }
-    let cluster = Cluster::up();
+    let cluster = Cluster::skipping_silent_witnesses(3);
     // The reader shares the meta server's address, so it can be cut off from the chains alone.
     let neighbour = Kind::Meta.node(0);
     let (reader, writer) = (cluster.client_at(cluster.plan().address(neighbour).ip()), cluster.client());
