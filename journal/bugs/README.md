@@ -153,6 +153,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
+| [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |

@@ -217,9 +217,11 @@ impl Server {
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
         let flush_time = began.elapsed();
-        let (stopped_at, _no_raises) = self.quiesce()?;
+        let (stopped_at, no_raises) = self.quiesce()?;
         let quiesce_time = stopped_at.elapsed();
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
+        // The table is closed, so the successor would not learn of a raise between now and this process's exit.
+        std::mem::forget(no_raises);
         tracing::info!(?flush_time, ?quiesce_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
