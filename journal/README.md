@@ -221,6 +221,7 @@ that earlier entries use. These recur everywhere:
 | [Fuzzing](fuzzing.md) | Feeding malformed messages and stored records to each component |
 | [Separate machines](separate-machines.md) | Power cuts, long outages, overloaded processors and another kernel |
 | [The last check](last-check.md) | An independent test of the promises, which found two wrong answers |
+| [The outside check](outside-checks.md) | Its totals and breaches while the bugs were being fixed |
 | [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
 | [The test pool](test-pool.md) | Building first, and giving each test cores of its own |
