@@ -31,7 +31,8 @@ def test_a_graft_does_not_end_a_snapshot_schedule(lab: Lab) -> None:
     teams = lab.path(0, "teams")
     os.makedirs(teams / "research")
     lab.catena("snapshot", "schedule", teams, "--every", "1h", "--keep", 2)
-    wait_until(lambda: os.listdir(teams / ".snapshots"), "the schedule has run")
+    snapshots = teams / ".snapshots"
+    wait_until(lambda: snapshots.exists() and os.listdir(snapshots), "the schedule has run")
     graft = lab.admin("graft", "--volume", 1, "--at", "/teams/research/vision", check=False)
     expect(
         graft.status != 0 and "schedule of /teams," in graft.stderr,
