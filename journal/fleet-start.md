@@ -2,7 +2,7 @@
 
 **Summary.** In one of two runs of `catena-test fleet` at 01a14f72, the clients had not connected after ten minutes, and the manager handed over with no fault.
 There were four loops in which overload made more load, and one fault of the harness. Clients now get a compact table from a copy with its own lock,
-on threads that no server shares, and callers back off when a server sheds them. All now connect in 6 to 8 s.
+on threads that no server shares, and callers back off when a server sheds them. All now connect in 6 to 8 s, but [later phases of the run have become worse](#the-rest-of-the-run-is-worse).
 
 | Three alternating runs on a quiet machine of 32 cores | 01a14f72 | 013ed445 |
 |---|---|---|
@@ -52,3 +52,24 @@ Each row includes those above it. We did not build them in another order.
 - We expected the compact table alone to fix the start. Together with the harness's fix it made the start fail every time, because clients reached the handshakes' limit sooner.
 - Idle cores beside a slow leader looked like contention for the planner's lock. The profile showed the encoding of pages. The batches stayed, since they bound what a heartbeat can find ahead of it.
 - Routine timers now fire together, four times a second. We did not measure that alone.
+
+## The rest of the run is worse
+
+We then ran all of `catena-test fleet`, alternately. **bb51fba1 failed three runs of three, and 01a14f72 one.** No run had a wrong byte, or evicted a healthy server.
+The third run of bb51fba1 was short of processor time. It had seven handovers, and had not finished its first reads after 350 s, so it is not in the table.
+
+| | 01a14f72 | bb51fba1 |
+|---|---|---|
+| Longest of the first reads, s | 0.3 to 0.4 | 3.3, 2.6 |
+| Idle, cores | 14.3, 13.4, 14.3 | 13.0, 14.4 |
+| Longest call when a rack dies, s | 2.9, 3.1, 2.9 | 4.0, 3.0 |
+| That rack rebuilt, s | 48, 43, 52 | 29, 28 |
+| Longest call when the manager dies, s | 0.3, 0.3, 0.8 | **15.6, 22.2** |
+| Sent by the new manager, MiB | 27 to 106 | 1,938, 2,294 |
+| Handovers | 0, 0, 0 | 2, 2 |
+
+This has not been traced. There are three leads:
+
+- The harness now gives the clients 60 shares of the processors in place of one, so they can starve the leaders. Running each harness with the other commit's servers would show that.
+- A new leader numbers its members afresh, so every client needs a page at once, and even an unchanged table then goes through the rate limit.
+- The manager's threads for clients have the same priority as those for heartbeats, and double the threads that share its processor time.

@@ -17,11 +17,8 @@ We first tried no queue at all, but one client's flood then made the manager los
 That was not enough for clients that share an address, as the fleet's do. On a starved machine they still gave up connecting after 30 s.
 So each address now has 17 queues, and the caller's port chooses one.
 
-**What remains.** No run at full size has passed since. In each, the virtual machine's host withheld much of its processor time.
-The latest lost about 11% that way. It survived the death of a server with a longest call of 2.1 s, and was 2.5 minutes into the rack's phase when we stopped it. At a quarter of the size, both releases passed, with limits on stalls off.
-In an earlier run, all clients connected in 33 s and made 1,440,000 correct reads. But the manager handed over twice, a read took 6.6 s, and the run ended when the manager gave no status within 3 s.
-Under similar conditions the previous release took 138 s to connect, survived the death of a server, and was still in the rack's phase when we stopped it after nine minutes.
-So we cannot tell whether this release is worse at that size, or the machine was too slow. Pages still wait in one queue, even the empty ones that each client fetches every second.
+**What remains.** Pages now come from [a copy of the table](../fleet-start.md), and other requests reach the planner in batches. But at full size, calls stall for up to 4 s when a rack dies,
+and for [16 to 22 s when the manager dies](../fleet-start.md#the-rest-of-the-run-is-worse), where 01a14f72 took under a second. Leaders also hand over with no fault. None of that has been traced.
 
 **Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all. One host's flood can take 17 queues.
 We compared one queue for each address with 17, on a busy machine. Under one host's flood of up to 128,000 requests in flight, the manager kept its term in 11 runs of 11 with either.
