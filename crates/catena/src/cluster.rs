@@ -21,7 +21,8 @@ pub struct Address {
     #[arg(value_name = "DIR")]
     lab: Option<PathBuf>,
     /// Every manager's address
-    #[arg(long, env = "CATENA_MANAGERS", value_name = "IP:PORT,...", value_delimiter = ',')]
+    #[arg(long, env = "CATENA_MANAGERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = catena_wire::parse_address)]
     managers: Vec<SocketAddr>,
     /// The cluster's admin.pem
     #[arg(long, env = "CATENA_CREDENTIALS", value_name = "FILE")]
@@ -119,6 +120,9 @@ fn unanswered(error: catena_wire::Error) -> anyhow::Error {
     if error.is_permanent() {
         error.into()
     } else {
-        anyhow!("no manager answers: {error}; {CHECK_ADDRESSES}")
+        anyhow!(
+            "no manager answers: {error}; {CHECK_ADDRESSES}. Jobs may still be running: at format level 5, a chain serves for \
+             an hour without a manager, if all its members stay up. So do not restart a storage server meanwhile"
+        )
     }
 }

@@ -106,9 +106,15 @@ impl EntryChange {
             Self::Restore(view) => {
                 Operation::RestoreFile { view, parent, name, inode: new_inode(Kind::File) }
             }
-            Self::Rename(new_parent, new_name, mode) => {
-                Operation::Rename { parent, name, new_parent, new_name: new_name.name(), mode, requester }
-            }
+            Self::Rename(new_parent, new_name, mode) => Operation::Rename {
+                parent,
+                name,
+                new_parent,
+                new_name: new_name.name(),
+                mode,
+                requester,
+                renew_parent: false,
+            },
             Self::Remove(directory) => {
                 Operation::Remove { parent, name, directory, renew_parent: true, requester }
             }
@@ -241,7 +247,14 @@ impl Peer {
             ) => {
                 let (sequence, serial, bytes) = (call.sequence, ordered.serial, Default::default());
                 self.direct.push((
-                    PendingAppend { inode, sequence, serial, bytes, direct_length: Some(length) },
+                    PendingAppend {
+                        inode,
+                        sequence,
+                        serial,
+                        bytes,
+                        direct_length: Some(length),
+                        offset: None,
+                    },
                     None,
                 ));
             }
@@ -431,7 +444,12 @@ impl Rig<'_> {
                 peer.open_for_writing.extend(is_writer.then_some(inode));
                 peer.reports += 1;
                 let report = peer.reports;
-                self.call(client, None, vec![], Operation::SetWriter { inode, is_writer, report });
+                self.call(
+                    client,
+                    None,
+                    vec![],
+                    Operation::SetWriter { inode, is_writer, report, appends: None },
+                );
             }
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
@@ -596,6 +614,7 @@ impl Rig<'_> {
             client: self.identity(client),
             join_serial: self.peer(client).joined,
             received: Serial(0),
+            ..Default::default()
         };
         self.post(Some(client), Request::Poll(poll));
         self.settle();
@@ -611,6 +630,7 @@ impl Rig<'_> {
                         abandon: false,
                         follows: false,
                         writer_report: self.peer(client).writer_report(inode),
+                        appends: None,
                     };
                     (vec![release], Operation::Release)
                 }
@@ -626,7 +646,7 @@ impl Rig<'_> {
                 Notice::QueryOpens { inode, serial: query, .. } => {
                     (vec![], Operation::ReportOpens { inode, query, is_open: false })
                 }
-                Notice::RecallRange { .. } => continue,
+                Notice::RecallRange { .. } | Notice::RecallAppends { .. } => continue,
             };
             self.call(client, None, releases, answer);
         }

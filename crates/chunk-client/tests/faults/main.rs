@@ -1,5 +1,6 @@
 //! The client against servers that freeze, stall, lie, refuse and vanish.
 
+mod ahead;
 mod cluster;
 mod placement;
 mod reads;

@@ -15,6 +15,7 @@ mod planted;
 mod power;
 mod same_checksums;
 mod scale;
+mod small_appends;
 
 use std::cell::Cell;
 use std::path::Path;

@@ -138,13 +138,20 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let dentry = self.nodes.dentry(parent, name);
         let found = find(&dentry).errno()?;
-        Ok(self.reply_with_entry(header, &dentry, found))
+        self.reply_with_entry(header, &dentry, found, None)
     }
 
-    fn reply_with_entry(&self, header: InHeader, dentry: &Dentry, mut attributes: Attributes) -> Vec<u8> {
+    /// `follower` is the handle of a `CREATE`, if that can read.
+    fn reply_with_entry(
+        &self,
+        header: InHeader,
+        dentry: &Dentry,
+        mut attributes: Attributes,
+        follower: Option<Handle>,
+    ) -> Result<Vec<u8>> {
         let Attributes { inode, kind, .. } = attributes;
         if self.client.is_immutable(inode) {
-            return self.view_entry_reply(dentry.parent, attributes);
+            return Ok(self.view_entry_reply(dentry.parent, attributes));
         }
         let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
         let node = match kind {
@@ -157,11 +164,19 @@ impl Adapter {
             _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
                 self.nodes.stand_in()
             }
+            Kind::File if matches!(header.opcode, opcode::CREATE | opcode::MKNOD) => {
+                self.sizes.select_created(header, dentry, &mut attributes, |node| {
+                    self.client.follow_size(follower?).ok()?;
+                    self.files.list(node).ok()?;
+                    self.client.size(inode).ok()
+                })?
+            }
+            Kind::File if header.opcode == opcode::LINK => self.files.select_node(&mut attributes, dentry),
             Kind::File => {
-                if attributes.links > 1 && thread.is_some() {
+                if attributes.links > 1 {
                     self.sizes.avoid_voiding(inode);
                 }
-                self.files.select_node(&mut attributes, dentry)
+                self.sizes.select_found(dentry, &mut attributes)?
             }
             _ => self.nodes.select_node(&attributes, dentry),
         };
@@ -169,7 +184,7 @@ impl Adapter {
             opcode::LINK => self.nodes.replace_owners(node, &attributes),
             _ => self.apply_owners(node, header, &attributes),
         }
-        entry_reply(node, attributes)
+        Ok(entry_reply(node, attributes))
     }
 
     /// The kernel has just found no such name. It checks no permission on a file that it takes for new, and applies the
@@ -184,7 +199,7 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let (mut attributes, open) = loop {
+        let (attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
@@ -201,13 +216,13 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        if follows(request.flags)
-            && self.client.follow_size(Handle(open.handle)).is_ok()
-            && let Ok(size) = self.client.size(attributes.inode)
-        {
-            attributes.size = size;
-        }
-        Ok([self.reply_with_entry(header, &dentry, attributes), encode(open)].concat())
+        let handle = Handle(open.handle);
+        let entry = self.admit_if_writing(attributes.inode.0, header, handle, request.flags).and_then(|()| {
+            self.reply_with_entry(header, &dentry, attributes, follows(request.flags).then_some(handle))
+        });
+        // `EINTR` would say that nothing has changed.
+        let entry = entry.inspect_err(|_| drop(self.client.release(handle))).map_err(|_| Errno::IO)?;
+        Ok([entry, encode(open)].concat())
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {

@@ -58,6 +58,7 @@ pub fn supports(request: &Request) -> bool {
         | Append { .. }
         | Read(_)
         | Stat
+        | Seek
         | Truncate(_) => true,
     }
 }

@@ -5,6 +5,7 @@ mod cluster;
 mod failures;
 mod outages;
 mod placement;
+mod promises;
 mod repair;
 mod restarts;
 mod restores;

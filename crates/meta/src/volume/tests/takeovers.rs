@@ -82,6 +82,7 @@ impl Rig {
                     abandon: false,
                     follows: false,
                     writer_report: 0,
+                    appends: None,
                 },
             );
             self.peer(A).behaviour = Behaviour::Manual;
